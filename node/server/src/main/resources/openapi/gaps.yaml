@@ -82,6 +82,7 @@ components:
         from: {$ref: '#/components/schemas/Start'}
         to: {$ref: '#/components/schemas/TimeOrNull', description: Null while the cause lasts.}
         missing: {type: array, items: {$ref: '#/components/schemas/Range'}, description: What no load owns.}
+        missing_ahead: {type: array, items: {$ref: '#/components/schemas/Range'}, description: The times after `to` at which a lost row may be dated. They only mark values.}
         opened_at: {$ref: '#/components/schemas/Time'}
         acceptance:
           type: object

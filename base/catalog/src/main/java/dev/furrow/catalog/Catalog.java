@@ -23,6 +23,7 @@ import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.catalog.tables.Load;
+import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.Retention;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
@@ -573,9 +574,10 @@ public final class Catalog {
 
   private Stream<GapStanding> gapsBehind(Feature feature, long time, long asOf) {
     TableHistory history = history(feature.view().tableId());
-    long first = feature.reach(history.at(asOf).windowEnd(feature.readAt(time)));
-    long last = history.at(asOf).lastNeeded(feature.readAt(time));
-    return history.standings(asOf).stream().filter(gap -> gap.touches(first, last));
+    Needed needed = feature.needs(history.at(asOf), time, asOf);
+    return history.standings(asOf).stream()
+        .filter(gap -> gap.touches(needed.first(), needed.last()))
+        .map(gap -> gap.asMetBy(needed));
   }
 
   /** The newest of {@link #gapsBehind} that makes the feature not available, if one does. */

@@ -44,6 +44,11 @@ public final class Levels {
     return level.number() <= starts.length && instant >= starts[level.number() - 1];
   }
 
+  /** The highest level that {@link #holds} then. */
+  public Level at(long instant) {
+    return Level.of((int) Arrays.stream(starts).filter(start -> start <= instant).count());
+  }
+
   /** The instants at which the rules changed. */
   public LongStream changes() {
     return Arrays.stream(starts).filter(start -> start != Times.BEGINNING).distinct();

@@ -10,6 +10,7 @@ import dev.furrow.catalog.tables.Coverage;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.GapStanding;
+import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.Feature;
@@ -154,8 +155,8 @@ final class FeatureHealth {
   /** The event times that an aggregate needs history for. */
   private TimeRange window(Feature feature) {
     Extent extent = catalog.history(feature.view().tableId()).at(time);
-    long at = feature.readAt(time);
-    return new TimeRange(feature.reach(extent.windowEnd(at)), extent.lastNeeded(at) + 1);
+    Needed needed = feature.needs(extent, time, time);
+    return new TimeRange(needed.first(), needed.last() + 1);
   }
 
   private @Nullable String unfed(Feature feature) {
@@ -163,8 +164,8 @@ final class FeatureHealth {
       return null;
     }
     TableHistory source = catalog.history(feature.view().tableId());
-    long at = feature.readAt(time);
-    return source.at(time).isUnfed(feature.reach(at), at)
+    Needed needed = feature.needs(source.at(time), time, time);
+    return source.at(time).isUnfed(needed.first(), needed.end())
         ? "%s is not current: it has taken loads but never a posted row, so nothing vouches for the time after them (in its definition, write `feed: batch` and a `max_lag` in place of `watermark`; or post its rows)"
             .formatted(source.table().name())
         : null;
@@ -245,8 +246,8 @@ final class FeatureHealth {
       return null;
     }
     Extent extent = catalog.history(feature.view().tableId()).at(time);
-    long at = feature.readAt(time);
-    TimeRange needed = new TimeRange(extent.neededFrom(feature.reach(at)), at + 1);
+    Needed times = feature.needs(extent, time, time);
+    TimeRange needed = new TimeRange(extent.neededFrom(times.first()), times.last() + 1);
     String wait = stored.ttl() == null ? "" : ", or wait until its ttl has passed it";
     List<TimeRange> unknown = extent.coverage(TableHistory.NO_FIELD).gaps(needed);
     if (!unknown.isEmpty()) {

@@ -7,6 +7,7 @@ import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.tables.Coverage;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
+import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.Field;
@@ -80,7 +81,13 @@ final class GapRules {
                 deliberation.time, range, Actor.CLUSTER.name(), "its rows may be right")
             : null;
     Gap.Version first =
-        new Gap.Version(deliberation.time, range, lostAfter, shortened(detail), acceptance);
+        new Gap.Version(
+            deliberation.time,
+            range,
+            lostAfter,
+            shortened(detail),
+            acceptance,
+            ahead(deliberation, table, cause, range));
     save(
         deliberation,
         new Gap(id, table.id(), key, cause, List.of(first), Times.NEVER),
@@ -266,10 +273,18 @@ final class GapRules {
         acceptance =
             new Gap.Acceptance(acceptance.at(), range, acceptance.author(), acceptance.reason());
       }
+      long ahead =
+          ahead(deliberation, deliberation.catalog.table(gap.tableId()), gap.cause(), range);
       Gap.Version next =
-          new Gap.Version(deliberation.time, range, lostAfter, shortened(detail), acceptance);
+          new Gap.Version(
+              deliberation.time, range, lostAfter, shortened(detail), acceptance, ahead);
       save(deliberation, gap.with(next), "resize_gap", null);
     }
+  }
+
+  private static long ahead(
+      Deliberation deliberation, Table table, Gap.Cause cause, TimeRange range) {
+    return deliberation.since(Level.V0_5) ? LostTimes.aheadOf(table, cause, range) : 0;
   }
 
   static Result settle(Deliberation deliberation, Command.OnGap command) {
@@ -320,14 +335,39 @@ final class GapRules {
           "gap %d has changed, and now runs from %s; send those rows too"
               .formatted(gap.id(), range));
     }
-    save(deliberation, gap.closed(deliberation.time), "close_gap", command.reason());
+    save(deliberation, closed(deliberation, gap), "close_gap", command.reason());
+  }
+
+  /**
+   * Where loads fill the range, the word is only for the times past it, so that a revert still
+   * brings the gap back. Rejects are replayed or given up all together.
+   */
+  private static Gap closed(Deliberation deliberation, Gap gap) {
+    Gap.Version latest = gap.latest();
+    Coverage loaded = deliberation.catalog.history(gap.tableId()).at(deliberation.time).loaded();
+    return latest.ahead() == 0
+            || gap.cause().isOfRejects()
+            || !loaded.lacking(latest.range()).isEmpty()
+        ? gap.closed(deliberation.time)
+        : gap.with(
+            new Gap.Version(
+                deliberation.time,
+                latest.range(),
+                latest.lostAfter(),
+                latest.detail(),
+                latest.acceptance()));
   }
 
   private static Gap with(Deliberation deliberation, Gap gap, Gap.@Nullable Acceptance acceptance) {
     Gap.Version latest = gap.latest();
     return gap.with(
         new Gap.Version(
-            deliberation.time, latest.range(), latest.lostAfter(), latest.detail(), acceptance));
+            deliberation.time,
+            latest.range(),
+            latest.lostAfter(),
+            latest.detail(),
+            acceptance,
+            latest.ahead()));
   }
 
   /** A long detail is no reason to leave a loss unrecorded. */

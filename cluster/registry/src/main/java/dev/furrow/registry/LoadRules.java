@@ -43,6 +43,13 @@ final class LoadRules {
     if (command.availableAfter() != null && command.kind() != LoadState.Kind.IMPORT) {
       throw FurrowException.badInput("available_after is only for imports");
     }
+    if (command.availableAfter() == null
+        && command.kind() == LoadState.Kind.IMPORT
+        && table.isBatchSource()
+        && deliberation.since(Level.V0_5)) {
+      throw FurrowException.badInput(
+          "an import into a batch source needs --available-after, even if its rows have available_at: training ends its windows that long before a label, as serving ends them with the newest load");
+    }
     if (command.files().size() > MAX_FILES) {
       throw FurrowException.badInput("a load lists at most " + MAX_FILES + " files");
     }

@@ -12,6 +12,7 @@ import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
+import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.Bytes;
@@ -26,9 +27,6 @@ import java.util.Objects;
 
 /** A cluster's start from a backup, or from the one disk that outlived the others. */
 final class RestoreRules {
-  /** Keeps a gap's end within the years that can be written, whatever {@code max_future} is. */
-  private static final long FURTHEST_AHEAD = 1_000 * 365 * Times.DAY;
-
   private RestoreRules() {}
 
   static Result addPart(Deliberation deliberation, Command.RestorePart part) {
@@ -195,8 +193,7 @@ final class RestoreRules {
 
   /** The event times after a loss that its rows may have had. */
   private static TimeRange ahead(Table table, TimeRange lost) {
-    long lead = Math.min(Times.of(table.schema().maxFuture()), FURTHEST_AHEAD);
-    return new TimeRange(lost.to(), lost.to() + lead);
+    return new TimeRange(lost.to(), LostTimes.lastDated(table, lost.to()));
   }
 
   private static Gap.Version accepted(
@@ -215,8 +212,11 @@ final class RestoreRules {
     long id = cluster.numberAfter(deliberation.catalog.lastGapId());
     String detail = "rows sent over HTTP after " + backupTime + " are not in the backup";
     for (Table table : deliberation.catalog.tables()) {
-      if (thorough && table.takesHttpRows() && expectsRowsAhead(table)) {
-        // No load can fill this yet, so it is a gap of its own, and stops no score.
+      if (thorough
+          && !deliberation.since(Level.V0_5)
+          && table.takesHttpRows()
+          && expectsRowsAhead(table)) {
+        // At this level a gap marks nothing past its range.
         var first =
             accepted(deliberation, ahead(table, lost), lost, detail, "none may be dated ahead");
         String key = "ahead of restore " + lost.to();

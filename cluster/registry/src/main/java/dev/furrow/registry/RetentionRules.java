@@ -5,9 +5,9 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.definitions.Aggregate;
-import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Load;
+import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.Retention;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
@@ -16,12 +16,13 @@ import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
+import dev.furrow.registry.PinsInUse.Pin;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,24 +33,16 @@ final class RetentionRules {
   /** A copy that lags still scores at an instant from before a step. */
   private static final long SCORES_UNDER_WAY = Times.MINUTE;
 
-  private record Pin(String version, Feature feature) {}
-
   private final Deliberation deliberation;
   private final Catalog catalog;
-  private final Map<Integer, List<Pin>> pins = new HashMap<>();
+  private final Map<Integer, List<Pin>> pins;
 
   private RetentionRules(Deliberation deliberation) {
     this.deliberation = deliberation;
     catalog = deliberation.soFar();
-    for (Model model : catalog.models()) {
-      for (int version : AliasRules.inUse(model).toList()) {
-        String name = model.name() + " version " + version;
-        for (Feature feature : catalog.pinned(model.version(version).spec().refs())) {
-          pins.computeIfAbsent(feature.view().tableId(), _ -> new ArrayList<>())
-              .add(new Pin(name, feature));
-        }
-      }
-    }
+    pins =
+        PinsInUse.of(catalog, catalog.models()).stream()
+            .collect(Collectors.groupingBy(pin -> pin.feature().view().tableId()));
   }
 
   /** Follows the apply's sources and views, which must be valid. */
@@ -137,24 +130,40 @@ final class RetentionRules {
     return deliberation.done();
   }
 
-  /** A batch source's windows end with its newest load, so its horizon may wait for the next. */
+  /**
+   * A batch source's windows end with its newest load, so its horizon may wait for the next. It
+   * also leaves room to revert that load.
+   */
   private long reachable(int tableId, long wanted) {
     Extent extent = catalog.history(tableId).at(deliberation.time);
+    long time = deliberation.time - SCORES_UNDER_WAY;
+    long endIfReverted =
+        catalog.loadStates(tableId).stream()
+            .filter(
+                load ->
+                    extent.table().isBatchSource()
+                        && load.ownsRange()
+                        && load.visibleAt(deliberation.time))
+            .mapToLong(load -> load.range().to())
+            .filter(end -> end < extent.loaded().end())
+            .max()
+            .orElse(time);
     long horizon = wanted;
     for (Pin pin : pins.getOrDefault(tableId, List.of())) {
+      Feature feature = pin.feature();
       horizon =
           Math.min(
-              horizon, firstNeeded(pin.feature(), extent, deliberation.time - SCORES_UNDER_WAY));
+              horizon, firstNeeded(feature, extent, Math.min(time, endIfReverted + feature.ago())));
     }
     return Math.max(horizon, catalog.horizon(tableId));
   }
 
   /** A stored view keeps the row that stood at its horizon. */
   private static long firstNeeded(Feature feature, Extent extent, long time) {
-    long readAt = feature.readAt(time);
+    Needed needed = feature.needs(extent, time, time);
     return feature.aggregate() == null
-        ? readAt
-        : Math.max(extent.table().origin(), feature.reach(extent.windowEnd(readAt)));
+        ? needed.end()
+        : Math.max(extent.table().origin(), needed.first());
   }
 
   /** Why a version with these features may not be promoted. */
@@ -162,19 +171,26 @@ final class RetentionRules {
     List<String> objections = new ArrayList<>();
     for (Feature feature : catalog.pinned(refs)) {
       if (catalog.findTable(feature.view().tableId()) instanceof Table table) {
-        long horizon = catalog.horizon(table.id());
         if (catalog.retentionOf(table.id()) instanceof Duration period
             && shortfall(feature, period) instanceof String need) {
           objections.add(
               "%s in %s, which has %s".formatted(need, table.name(), Durations.format(period)));
-        } else if (firstNeeded(feature, catalog.history(table.id()).at(time), time) < horizon) {
-          objections.add(
-              "%s needs rows of %s from before %s, which its retention has ended"
-                  .formatted(feature.asPinned(), table.name(), Times.format(horizon)));
+        } else if (gone(catalog, feature, time) instanceof String problem) {
+          objections.add(problem);
         }
       }
     }
     return objections;
+  }
+
+  /** Why a score would now be refused as gone, for a feature that has a table. */
+  static @Nullable String gone(Catalog catalog, Feature feature, long time) {
+    Extent extent = catalog.history(feature.view().tableId()).at(time);
+    long horizon = catalog.horizon(extent.table().id());
+    return firstNeeded(feature, extent, time) < horizon
+        ? "%s needs rows of %s from before %s, which its retention has ended"
+            .formatted(feature.asPinned(), extent.table().name(), Times.format(horizon))
+        : null;
   }
 
   /** A purge may have kept a view's load in place of older rows, which a revert would need. */

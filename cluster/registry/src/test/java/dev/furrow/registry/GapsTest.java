@@ -77,7 +77,8 @@ class GapsTest {
     harness.run(owner, new Command.ReopenGap(1, "a mistake"));
 
     assertThat(missing(accepted)).isEmpty();
-    assertThat(history().losses(accepted).all().ranges()).containsExactly(days(5, 3));
+    assertThat(history().losses(accepted).all().ranges())
+        .containsExactly(new TimeRange(daysAgo(5), daysAgo(3) + Times.HOUR));
     assertThat(missing(grown)).containsExactly(days(7, 5));
     assertThat(missing(harness.now())).containsExactly(days(7, 3));
   }

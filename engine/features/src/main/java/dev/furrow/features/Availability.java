@@ -3,6 +3,7 @@ package dev.furrow.features;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.tables.Extent;
+import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
@@ -30,38 +31,32 @@ final class Availability {
    *
    * @param ttl of a stored view, in microseconds; otherwise {@link Times#NEVER}
    */
-  record Need(long publishedAt, int tableId, int field, @Nullable Window window, long ttl) {
-    /** The earliest event time of a row that a value at {@code time} can come from. */
-    long reach(long time) {
+  record Need(long publishedAt, int tableId, int field, @Nullable Window window, long ttl)
+      implements Needed.Reach {
+    @Override
+    public long reach(long time) {
       if (window != null) {
         return window.start(time);
       }
       return ttl == Times.NEVER ? Times.BEGINNING : time - ttl;
     }
 
-    /** The last event time that a value at {@code time} counts. */
-    long end(Extent extent, long time) {
-      return window == null ? time : extent.windowEnd(time);
-    }
-
     /** Whether a table that holds this much has a value to give, whole or not. */
-    boolean isCovered(Extent extent, long time) {
-      long first = window == null ? time : window.start(end(extent, time));
-      return extent.coverage(field).covers(first, extent.lastNeeded(time));
-    }
-
-    /** Whether it may have rows that were stored without the field. */
-    boolean mayMeetRowsWithoutField(Extent extent, long time) {
-      return extent.mayHaveRowsWithout(field, reach(end(extent, time)));
+    boolean isCovered(Extent extent, Needed times) {
+      return extent
+          .coverage(field)
+          .covers(window == null ? times.end() : times.first(), times.last());
     }
 
     /** Whether every entity's value is whole, whatever rows it has. */
-    boolean isWhole(Extent extent, long time) {
-      long first = reach(end(extent, time));
-      return isCovered(extent, time)
+    boolean isWhole(Extent extent, long time, long asOf) {
+      Needed times = extent.needs(this, time, asOf);
+      long first = times.first();
+      return isCovered(extent, times)
           && !extent.losses().all().touches(first, Times.NEVER)
           && !extent.isUnfed(first, Times.NEVER)
-          && !mayMeetRowsWithoutField(extent, time)
+          && !extent.mayCutShort(times, asOf)
+          && !extent.mayHaveRowsWithout(field, first)
           && (window != null
               || extent.coverage(TableHistory.NO_FIELD).covers(extent.neededFrom(first), time));
     }
@@ -69,7 +64,7 @@ final class Availability {
     /** Whether serving has a whole value for every entity. */
     boolean isMet(Catalog catalog, long time, long asOf) {
       return publishedAt <= asOf
-          && (tableId == View.NO_TABLE || isWhole(catalog.history(tableId).at(asOf), time));
+          && (tableId == View.NO_TABLE || isWhole(catalog.history(tableId).at(asOf), time, asOf));
     }
 
     /**

@@ -92,7 +92,8 @@ public final class Evaluator {
     Availability availability = begin(read, inputs);
     Sight sight = Sight.at(asOf, catalog::loadStates);
     for (Availability.Group group : availability.inDoubt(catalog, read.time(), asOf)) {
-      GapEffect effect = gapsOf(read).harm(group.need(), asOf, table -> table.at(asOf), sight);
+      GapEffect effect =
+          gapsOf(read, asOf).harm(group.need(), asOf, table -> table.at(asOf), sight);
       modes.assign(group, Modes.AS_SERVED, effect);
     }
     prefetch(read, sight);
@@ -169,7 +170,7 @@ public final class Evaluator {
     Sight served = Sight.at(time, catalog::loadStates);
     Hindsight hindsight = new Hindsight(catalog, time, snapshot, servedTables, simulatedTables);
     for (Availability.Group group : availability.inDoubtWithHindsight(catalog, read.time(), time)) {
-      hindsight.judge(group, gapsOf(read), served, modes);
+      hindsight.judge(group, gapsOf(read, time), served, modes);
     }
     prefetch(
         read, simulatedTables.isEmpty() ? served : hindsight.simulation(TableHistory.NO_FIELD));
@@ -178,8 +179,9 @@ public final class Evaluator {
     return finish(read, availability, served, snapshot);
   }
 
-  private GapEffect.Read gapsOf(Read read) {
-    return new GapEffect.Read(read.catalog(), reader, read.store(), read.entity(), read.time());
+  private GapEffect.Read gapsOf(Read read, long asOf) {
+    return new GapEffect.Read(
+        read.catalog(), reader, read.store(), read.entity(), read.time(), asOf);
   }
 
   private Values finish(Read read, Availability availability, Sight served, long snapshot) {

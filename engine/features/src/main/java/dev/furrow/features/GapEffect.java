@@ -3,6 +3,7 @@ package dev.furrow.features;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Losses;
+import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.EntityKey;
@@ -22,7 +23,13 @@ enum GapEffect {
   NOT_AVAILABLE;
 
   /** The read that is to be judged. */
-  record Read(Catalog catalog, StoreReader reader, ShardStore store, EntityKey entity, long time) {
+  record Read(
+      Catalog catalog,
+      StoreReader reader,
+      ShardStore store,
+      EntityKey entity,
+      long time,
+      long asOf) {
     /**
      * @param definedBy the feature counts if it was published by then
      */
@@ -44,16 +51,17 @@ enum GapEffect {
      * @param sight which chooses those rows
      */
     private GapEffect harm(Availability.Need need, Extent extent, Sight sight) {
-      if (!need.isCovered(extent, time)) {
+      Needed times = extent.needs(need, time, asOf);
+      if (!need.isCovered(extent, times)) {
         return NOT_AVAILABLE;
       }
-      long end = need.end(extent, time);
-      long reach = need.reach(end);
-      if (need.isWhole(extent, time) || extent.needsNoRows(reach, end)) {
+      long end = times.end();
+      long reach = times.first();
+      if (need.isWhole(extent, time, asOf) || extent.needsNoRows(reach, end)) {
         return NONE;
       }
       long first = reach;
-      boolean inDoubt = need.mayMeetRowsWithoutField(extent, time);
+      boolean inDoubt = extent.mayHaveRowsWithout(need.field(), reach);
       if (need.window() == null) {
         // A stored value is its newest row, so whatever is missing before that row is no loss.
         Slice found = reader.latest(store, need.tableId(), entity, time, sight);
@@ -66,11 +74,12 @@ enum GapEffect {
         TimeRange window = new TimeRange(reach, end + 1);
         inDoubt =
             extent.isUnfed(reach, end)
+                || extent.mayCutShort(times, asOf)
                 || (inDoubt
                     && anyLacksField(need, window, extent.coveredRowsWithout(need.field()), sight));
       }
       Losses losses = extent.losses();
-      long last = extent.lastNeeded(time);
+      long last = times.last();
       if (losses.refused().touches(first, last)) {
         return NOT_AVAILABLE;
       }

@@ -3,6 +3,7 @@ package dev.furrow.features;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
+import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
@@ -117,8 +118,8 @@ public final class LocalNeeds {
     long asOf = catalog.history(source.id()).loadedThrough(then) == Times.BEGINNING ? now : then;
     long first = now;
     for (Feature feature : featuresOf(source)) {
-      long end = catalog.history(source.id()).windowEnd(feature.readAt(now), asOf, asOf);
-      first = Math.min(first, feature.reach(Math.max(0, end)));
+      Extent extent = catalog.history(source.id()).at(asOf);
+      first = Math.min(first, feature.needs(extent, now, asOf).first());
     }
     return first - MARGIN;
   }

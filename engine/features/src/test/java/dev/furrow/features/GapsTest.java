@@ -32,14 +32,14 @@ class GapsTest {
         """
         sources:
           - {name: events, team: cards, entity: id, id: n, time: at, watermark: caught_up,
-             complete_from: 2027-01-01T00:00:00Z}
+             complete_from: 2027-01-01T00:00:00Z, max_future: 0s}
         views:
           - {name: counts, version: 1, team: cards, source: events,
              features: {hour: {agg: count, window: 1h}, day: {agg: count, window: 1d}}}
           - {name: twice, version: 1, team: cards, uses: {day: "counts@v1:day"},
              features: {day: {expr: "day * 2"}}}
           - {name: profile, version: 1, team: cards, entity: id, time: at, feed: stream,
-             watermark: caught_up, ttl: 2d, features: {age: long}}
+             watermark: caught_up, ttl: 2d, max_future: 0s, features: {age: long}}
         """);
     counts = shard.plan("counts@v1:hour", "counts@v1:day", "twice@v1:day");
     profile = shard.plan("profile@v1:age");

@@ -31,6 +31,7 @@ import dev.furrow.features.fold.LiveFold;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Proposal;
 import dev.furrow.registry.Registry;
+import dev.furrow.registry.RestorePlan;
 import dev.furrow.registry.Result;
 import dev.furrow.store.Loads;
 import dev.furrow.store.NotResidentException;
@@ -52,7 +53,7 @@ import java.util.stream.IntStream;
 final class Shard implements AutoCloseable {
   static final long START = Times.parse("2027-03-01T00:00:00Z");
 
-  private final Registry registry = new Registry();
+  private Registry registry = new Registry();
   private volatile Catalog catalog = Catalog.EMPTY;
   private final Path folder;
   private final Storage storage;
@@ -199,6 +200,19 @@ final class Shard implements AutoCloseable {
             "asked",
             store.newestEventTime(TableSchema.FIRST_USER_ID)));
     return now();
+  }
+
+  /** Goes on in a cluster that is restored at a later time, and confirmed, from the present. */
+  void restoreAt(long time) {
+    List<NodeRecord> founders = List.of(new NodeRecord("n1", "localhost", 1, "a", false));
+    var create = new Command.CreateCluster("at" + time, 1, 1, founders, "%064d".formatted(time));
+    RestorePlan plan = new RestorePlan(create, catalog, now(), List.of(position), null, "a test");
+    registry = new Registry();
+    while (!registry.catalog().created()) {
+      Command next = plan.next(registry.catalog());
+      registry.apply(new Proposal(time, Actor.CLUSTER, null, next, level)).result(Result.class);
+    }
+    advanceTo(now());
   }
 
   void flush() {

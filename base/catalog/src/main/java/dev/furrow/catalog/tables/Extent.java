@@ -1,6 +1,7 @@
 package dev.furrow.catalog.tables;
 
 import dev.furrow.catalog.definitions.StreamSettings;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -51,7 +52,7 @@ public final class Extent {
 
   /**
    * @param table as it was fed then
-   * @param upgraded whether today's rules apply, and not those from before the cluster's upgrade
+   * @param rules the level of the instant, or of the training snapshot
    * @param existed whether the table did; a stream had no rows before that
    * @param lastsUntil for a batch table, until when its newest rows are known to be the newest
    */
@@ -61,16 +62,16 @@ public final class Extent {
       Batches batches,
       Losses losses,
       Coverage unfed,
-      boolean upgraded,
+      Level rules,
       boolean existed,
       long lastsUntil) {
     this.table = table;
     this.unfed = unfed;
-    soFar = table.isBatchSource() ? LoadedSoFar.of(batches) : null;
+    soFar = table.isBatchSource() ? LoadedSoFar.of(batches, rules.isAtLeast(Level.V0_5)) : null;
     // One is kept for each era, so it must not hold on to the batches.
     hasSimulated = !batches.simulated().isEmpty();
     this.losses = losses;
-    this.upgraded = upgraded;
+    upgraded = rules.isAtLeast(Level.V0_3);
     this.existed = existed;
     loaded = batches.ranges();
     StreamSettings stream = table.stream();
@@ -111,23 +112,34 @@ public final class Extent {
   }
 
   /**
-   * Where windows end for a read at {@code time}: there, or for a batch source at the end of its
-   * newest load, if that is earlier.
+   * Where windows end for a read of {@code time} at {@code asOf}: there, or for a batch source at
+   * the end of its newest load, if that is earlier.
    */
-  public long windowEnd(long time) {
-    long end = soFar == null ? Times.BEGINNING : soFar.endAt(time);
-    return end == Times.BEGINNING ? time : Math.min(time, end);
+  long windowEnd(long time, long asOf) {
+    long loadedTo = loadedTo(time, asOf);
+    return loadedTo == Times.BEGINNING ? time : Math.min(time, loadedTo);
+  }
+
+  private long loadedTo(long time, long asOf) {
+    return soFar == null ? Times.BEGINNING : soFar.endFor(time, asOf);
   }
 
   /**
-   * The last instant that such a window needs history for. A load's end is not in its range, but no
-   * row of that instant is due yet.
+   * The event times that a value needs.
+   *
+   * @param time the event time that is read, with any {@code ago} taken off
+   * @param asOf the instant that this extent is of, which no {@code ago} moves
    */
-  public long lastNeeded(long time) {
-    long end = soFar == null ? Times.BEGINNING : soFar.endAt(time);
+  public Needed needs(Needed.Reach reach, long time, long asOf) {
+    long end = windowEnd(time, asOf);
     // Before the table existed, an import's end can't stand in for the loads that came after it.
-    boolean waitsForLoad = existed || byField[0].contains(time);
-    return end != Times.BEGINNING && end <= time && waitsForLoad ? end - 1 : time;
+    boolean endsWithLoad = end == loadedTo(time, asOf) && (existed || byField[0].contains(time));
+    return new Needed(reach.reach(end), end, endsWithLoad ? end - 1 : time);
+  }
+
+  /** Whether a batch source's simulated window may lack rows that serving's would have had. */
+  public boolean mayCutShort(Needed window, long asOf) {
+    return soFar != null && soFar.mayCutShort(window, asOf);
   }
 
   /**

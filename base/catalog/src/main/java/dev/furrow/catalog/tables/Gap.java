@@ -1,11 +1,13 @@
 package dev.furrow.catalog.tables;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,13 +83,26 @@ public record Gap(
    *
    * @param range has no end while the cause lasts
    * @param lostAfter none of the rows would have been accepted by then, so no answer lacked them
+   * @param ahead how far past the range they may be dated. No load can fill those times yet, so
+   *     they mark an answer, and never refuse one.
    */
   public record Version(
       @Micros long since,
       TimeRange range,
       @Micros long lostAfter,
       String detail,
-      @Nullable Acceptance acceptance) {
+      @Nullable Acceptance acceptance,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ahead) {
+    /** With no row past its range. */
+    public Version(
+        long since,
+        TimeRange range,
+        long lostAfter,
+        String detail,
+        @Nullable Acceptance acceptance) {
+      this(since, range, lostAfter, detail, acceptance, 0);
+    }
+
     /** The event times that the table's team has agreed to do without, perhaps none. */
     public TimeRange accepted() {
       return acceptance == null ? new TimeRange(range.from(), range.from()) : acceptance.range();
@@ -136,6 +151,22 @@ public record Gap(
       }
     }
     return null;
+  }
+
+  /**
+   * The event times that answers at {@code asOf} may lack, by what was known at a time when it had
+   * been recorded. The word that no row is missing past the range counts only from when it is
+   * given.
+   */
+  TimeRange mayLack(long asOf, long knownAt) {
+    Version known = Objects.requireNonNull(at(knownAt));
+    long ahead = at(asOf) instanceof Version then ? then.ahead() : 0;
+    for (Version later : versions) {
+      if (later.since() > asOf && later.since() <= knownAt) {
+        ahead = Math.max(ahead, later.ahead());
+      }
+    }
+    return new TimeRange(known.range().from(), known.range().to() + ahead);
   }
 
   public boolean closed() {

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.tables;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A gap at one acceptance time, as users are shown it.
  *
  * @param missing the parts of its range that no load owns
+ * @param missingAhead the same of the times {@link Gap.Version#ahead} of it
  * @param wayOn what its table's team can do about it, unless nothing is missing
  */
 public record GapStanding(
@@ -22,6 +24,7 @@ public record GapStanding(
     @Micros long from,
     @Micros long to,
     List<TimeRange> missing,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TimeRange> missingAhead,
     @Micros long openedAt,
     Gap.@Nullable Acceptance acceptance,
     @Nullable String wayOn) {
@@ -54,13 +57,19 @@ public record GapStanding(
         version.detail(),
         version.range().from(),
         version.range().to(),
-        losses.all().ranges(),
+        losses.all().minus(new TimeRange(version.range().to(), Times.NEVER)).ranges(),
+        losses.all().minus(version.range()).ranges(),
         gap.openedAt(),
         version.acceptance(),
-        losses.isEmpty() ? null : wayOn(table, gap, version, status));
+        losses.isEmpty() ? null : wayOn(table, gap, version, status, losses.all()));
   }
 
-  private static String wayOn(Table table, Gap gap, Gap.Version version, Status status) {
+  private static String wayOn(
+      Table table, Gap gap, Gap.Version version, Status status, Coverage missing) {
+    if (missing.start() >= version.range().to()) {
+      return "its range is loaded, but lost rows may be dated ahead, up to %s: load that far once it has passed, or send any such rows again and run `furrow gaps close %d`"
+          .formatted(Times.format(missing.end()), gap.id());
+    }
     if (gap.cause() == Gap.Cause.UPGRADE) {
       return "it closes by itself, which takes every shard and, if there are rejects, the topic's secrets and schema registry; or give them up with `furrow rejects discard %s`"
           .formatted(table.name());
@@ -96,9 +105,32 @@ public record GapStanding(
             : "");
   }
 
+  /** An open gap only marks a value that needs nothing of it but times past its range. */
+  public GapStanding asMetBy(Needed value) {
+    return status != Status.OPEN || anyTouches(missing, value.first(), value.last())
+        ? this
+        : new GapStanding(
+            id,
+            target,
+            Status.ACCEPTED,
+            cause,
+            detail,
+            from,
+            to,
+            missing,
+            missingAhead,
+            openedAt,
+            acceptance,
+            wayOn);
+  }
+
   /** Whether something is missing from {@code first} through {@code last}. */
   public boolean touches(long first, long last) {
-    return missing.stream().anyMatch(range -> range.from() <= last && first < range.to());
+    return anyTouches(missing, first, last) || anyTouches(missingAhead, first, last);
+  }
+
+  private static boolean anyTouches(List<TimeRange> ranges, long first, long last) {
+    return ranges.stream().anyMatch(range -> range.from() <= last && first < range.to());
   }
 
   /**

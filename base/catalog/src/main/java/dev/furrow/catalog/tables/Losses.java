@@ -1,6 +1,7 @@
 package dev.furrow.catalog.tables;
 
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import java.util.List;
 import java.util.function.Function;
 
@@ -26,14 +27,15 @@ public record Losses(Coverage refused, Coverage all) {
     for (Gap gap : gaps) {
       Gap.Version version = gap.at(knownAt);
       if (version != null && version.lostAfter() < asOf && asOf < gap.closedAt()) {
-        TimeRange range = version.range();
+        TimeRange range = gap.mayLack(asOf, knownAt);
         if (gap.cause() == Gap.Cause.UNLOADED) {
           range =
               new TimeRange(Math.max(range.from(), span.from()), Math.min(range.to(), span.to()));
         }
         Coverage missing = filled.apply(gap).lacking(range);
         all = all.plus(missing);
-        refused = refused.plus(missing.minus(version.accepted()));
+        TimeRange ahead = new TimeRange(version.range().to(), Times.NEVER);
+        refused = refused.plus(missing.minus(version.accepted()).minus(ahead));
       }
     }
     return all.isEmpty() ? NONE : new Losses(refused, all);

@@ -264,7 +264,7 @@ public final class TableHistory {
     if (!table.isBatchSource()) {
       return time;
     }
-    return (snapshot == asOf ? at(asOf) : simulated(asOf, snapshot)).windowEnd(time);
+    return (snapshot == asOf ? at(asOf) : simulated(asOf, snapshot)).windowEnd(time, asOf);
   }
 
   /** Where its history begins at {@code asOf}, or {@link Times#NEVER} if it has none. */
@@ -305,14 +305,13 @@ public final class TableHistory {
     Coverage loaded = batches.ranges();
     Coverage known = asOf == knownAt ? loaded : at(knownAt).loaded();
     Losses losses = Losses.of(gaps, filled(loaded, asOf), span(known, knownAt), asOf, knownAt);
-    boolean upgraded = levels.holds(Level.V0_3, knownAt);
     return new Extent(
         this,
         table.asFedAt(asOf),
         batches,
         losses,
         unfed(loaded, asOf, knownAt),
-        upgraded,
+        levels.at(knownAt),
         true,
         Times.NEVER);
   }
@@ -334,7 +333,7 @@ public final class TableHistory {
     long lastsUntil = existed ? Times.NEVER : nextLoaded(loaded.end(), snapshot);
     Table fed = table.asFedAt(snapshot);
     Coverage unfed = fed.stream() == null ? Coverage.NONE : unfed(loaded, asOf, snapshot);
-    return new Extent(this, fed, batches, losses, unfed, upgraded, existed, lastsUntil);
+    return new Extent(this, fed, batches, losses, unfed, levels.at(snapshot), existed, lastsUntil);
   }
 
   /** See {@link Extent#isUnfed}. A load that was reverted still shows how the source is fed. */

@@ -3,6 +3,8 @@ package dev.furrow.catalog.views;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.StoredView;
+import dev.furrow.catalog.tables.Extent;
+import dev.furrow.catalog.tables.Needed;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Times;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param index its place among the view's features, which for a stored view is its field
  * @param ago how many microseconds before a request's event time it is read, by what pins it
  */
-public record Feature(FeatureRef ref, View view, int index, long ago) {
+public record Feature(FeatureRef ref, View view, int index, long ago) implements Needed.Reach {
   public Feature(FeatureRef ref, View view, int index) {
     this(ref, view, index, 0);
   }
@@ -21,6 +23,11 @@ public record Feature(FeatureRef ref, View view, int index, long ago) {
   /** The event time at which it is read for a request at {@code time}. */
   public long readAt(long time) {
     return time - ago;
+  }
+
+  /** What a request at {@code time} needs of its table, which holds that much at {@code asOf}. */
+  public Needed needs(Extent extent, long time, long asOf) {
+    return extent.needs(this, readAt(time), asOf);
   }
 
   /** Its name, with its {@code ago}. */
@@ -43,6 +50,7 @@ public record Feature(FeatureRef ref, View view, int index, long ago) {
    * The earliest event time of a row that its value at {@code time} can come from. For a request's
    * time, give it {@link #readAt}.
    */
+  @Override
   public long reach(long time) {
     if (view.definition() instanceof StoredView stored) {
       return stored.ttl() == null ? Times.BEGINNING : time - Times.of(stored.ttl());

@@ -1,6 +1,7 @@
 package dev.furrow.server.loads;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Times;
@@ -38,21 +39,21 @@ public final class GapGauges {
   private long count(int tableId, GapStanding.Status status) {
     long time = timeline.time();
     Catalog catalog = timeline.catalog();
-    long end = catalog.history(tableId).at(time).windowEnd(time);
     return catalog.history(tableId).standings(time).stream()
         .filter(gap -> gap.status() == status && !catalog.isRetired(gap.target()))
-        .filter(gap -> gap.touches(reach(catalog, tableId, end), Times.NEVER))
+        .filter(gap -> gap.touches(reach(catalog, tableId, time), Times.NEVER))
         .count();
   }
 
   private static long reach(Catalog catalog, int tableId, long time) {
+    Extent extent = catalog.history(tableId).at(time);
     return catalog.views().stream()
         .filter(view -> view.tableId() == tableId)
         .flatMap(
             view ->
                 view.definition().featureNames().stream()
                     .map(name -> new FeatureRef(view.id(), name)))
-        .mapToLong(ref -> catalog.feature(ref).reach(time))
+        .mapToLong(ref -> catalog.feature(ref).needs(extent, time, time).first())
         .min()
         .orElse(time);
   }

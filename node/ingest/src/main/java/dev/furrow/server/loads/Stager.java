@@ -2,6 +2,7 @@ package dev.furrow.server.loads;
 
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.Durations;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
@@ -162,6 +163,9 @@ final class Stager {
           RowChecks.requireFromOrigin(
               schema, origin, batch.eventTime(row), batch.isRetraction(row));
           requireAvailability(load, batch.availableAt(row) != Times.NEVER);
+          if (table.isBatchSource()) {
+            requireOnTime(load, batch.eventTime(row), batch.availableAt(row));
+          }
         });
     Present.requireNotFuture(timeline, schema, batch);
     RowBatch kept = Placeholders.forErased(batch, schema, timeline.catalog());
@@ -188,6 +192,18 @@ final class Stager {
       throw RowChecks.inField(
           RowReader.AVAILABLE_AT,
           "is missing; an import needs it in every row, or else --available-after");
+    }
+  }
+
+  /** A later row would be missing from a window that training takes for whole. */
+  private static void requireOnTime(LoadState load, long eventTime, long availableAt) {
+    if (availableAt != Times.NEVER
+        && load.availableAfter() instanceof Duration delay
+        && availableAt - eventTime > Times.of(delay)) {
+      throw RowChecks.inField(
+          RowReader.AVAILABLE_AT,
+          "is %s after the row's time, so a batch source's windows would lack the row; import with an --available-after of at least that"
+              .formatted(Durations.formatMicros(availableAt - eventTime)));
     }
   }
 

@@ -3,7 +3,7 @@ package dev.furrow.server.audit;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.furrow.catalog.Catalog;
-import dev.furrow.catalog.definitions.Aggregate;
+import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FeatureRef;
@@ -113,8 +113,7 @@ record RowsBehind(
     long time = order.eventTime();
     int limit = order.limit();
     boolean stored = table.kind() != Table.Kind.SOURCE;
-    long end = catalog.history(table.id()).at(then).windowEnd(time);
-    TimeRange span = new TimeRange(firstInstant(catalog, order.refs(), table, end), time + 1);
+    TimeRange span = new TimeRange(firstInstant(catalog, order, table), time + 1);
     catalog.requireRetained(table.id(), stored ? time : span.from());
     // An explanation has two lists for each table.
     long maxBytes = History.MAX_BYTES / 2 / Math.max(4, order.tables());
@@ -178,13 +177,14 @@ record RowsBehind(
     return other != null && Key.of(row).equals(Key.of(other));
   }
 
-  private static long firstInstant(Catalog catalog, List<FeatureRef> refs, Table table, long time) {
-    return catalog.pinned(refs).stream()
+  private static long firstInstant(Catalog catalog, Order order, Table table) {
+    Extent extent = catalog.history(table.id()).at(order.then());
+    return catalog.pinned(order.refs()).stream()
         .filter(feature -> feature.view().tableId() == table.id())
         .mapToLong(
             feature ->
-                feature.aggregate() instanceof Aggregate aggregate
-                    ? aggregate.firstInstant(time)
+                feature.aggregate() != null
+                    ? extent.needs(feature, order.eventTime(), order.then()).first()
                     : Times.BEGINNING)
         .min()
         .orElse(Times.BEGINNING);

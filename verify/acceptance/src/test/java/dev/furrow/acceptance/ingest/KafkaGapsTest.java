@@ -408,6 +408,8 @@ class KafkaGapsTest {
       eventually().until(() -> gap(accounts).to() < accounts.now());
       fillGap(accounts, events(0, 10));
       assertThat(accounts.totals(0)).isEqualTo(Totals.of(events(0, 10)));
+      assertThat(accounts.marked(1)).as("a reject may be dated ahead").containsExactly(0);
+      accounts.discard();
       assertThat(accounts.marked(1)).isEmpty();
     }
   }

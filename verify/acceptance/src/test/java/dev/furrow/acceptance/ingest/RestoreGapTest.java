@@ -161,6 +161,11 @@ class RestoreGapTest {
     load.stage(Payments.events(3, 5, lostAt));
     long filled = load.publish().acceptedAt();
     assertThat(LOADED.read(client).value().asInt()).isEqualTo(5);
+    assertThat(LOADED.read(client).degraded()).as("a lost row may be dated ahead").isTrue();
+    assertThat(gap(client, "loaded").path("way_on").asString())
+        .contains("dated ahead", "gaps close");
+    cli.json("gaps", "close", gap.path("id"), "--reason", "none was dated ahead");
+    assertThat(LOADED.read(client).degraded()).isFalse();
     assertThat(gap(client, "loaded").path("status").asString()).isEqualTo("filled");
     assertThat(metrics()).contains("furrow_gaps{status=\"open\",table=\"loaded\"} 0");
 
@@ -393,7 +398,7 @@ class RestoreGapTest {
     assertThat(countAhead(client, SCHEDULED).degraded()).isTrue();
 
     client.write("scheduled", Payments.events(5, 6, lostAt + LEAD - Times.MINUTE));
-    JsonNode ahead = client.get("/v1/gaps?target=scheduled").at("/gaps/1/id");
+    JsonNode ahead = client.get("/v1/gaps?target=scheduled").at("/gaps/0/id");
     cli.json("gaps", "close", ahead, "--reason", "sent again");
 
     assertThat(countAhead(client, SCHEDULED).value().asInt()).isEqualTo(6);

@@ -101,7 +101,9 @@ final class GapCheck {
         fail(op, "is not whole, though rejects only mark their own entities");
       }
     } else if (op.fact().degraded()
-        && acceptances.stream().noneMatch(newest.getValue()::overlaps)) {
+        && acceptances.stream().noneMatch(newest.getValue()::overlaps)
+        && lacksALostRow(op.fact())) {
+      // The times just past a gap are marked without anybody's word, and lack nothing here.
       fail(op, "does without rows, though nobody accepted that");
     }
   }
@@ -141,17 +143,20 @@ final class GapCheck {
 
   /** A gap that had no end yet may turn out to have ended before a window, which is then whole. */
   private boolean wasSpared(Fact.Tally tally) {
+    return tally.feature().span != 0 && !lacksALostRow(tally);
+  }
+
+  private boolean lacksALostRow(Fact.Tally tally) {
     long instant = tally.instant();
     Set<Row> read =
         streamed.getOrDefault(tally.entity(), List.of()).stream()
             .map(Fact.StreamedVersion::row)
             .collect(Collectors.toSet());
-    return tally.feature().span != 0
-        && acknowledged.getOrDefault(tally.entity(), List.of()).stream()
-            .filter(emit -> history.knownBefore(emit.end()) < instant)
-            .filter(emit -> emit.fact().garbled() || !read.contains(emit.fact().row()))
-            .map(emit -> emit.fact().row())
-            .noneMatch(lost -> isMissed(lost, tally));
+    return acknowledged.getOrDefault(tally.entity(), List.of()).stream()
+        .filter(emit -> history.knownBefore(emit.end()) < instant)
+        .filter(emit -> emit.fact().garbled() || !read.contains(emit.fact().row()))
+        .map(emit -> emit.fact().row())
+        .anyMatch(lost -> isMissed(lost, tally));
   }
 
   private boolean isMissed(Row row, Fact.Tally tally) {

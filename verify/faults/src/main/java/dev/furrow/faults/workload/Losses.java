@@ -136,6 +136,9 @@ final class Losses implements AutoCloseable {
       trickle(PHASE / 4, stopping, random);
     }
     batches.load(Table.LOSSY, from, to, rows, false, random);
+    String close = "/v1/gaps/" + gap.required("id").asLong() + "/close";
+    session.insist(
+        "close of a gap", Session.post(close, Map.of("reason", "none is dated ahead")), random);
   }
 
   private void replay(String timeFormat, RandomGenerator random) {

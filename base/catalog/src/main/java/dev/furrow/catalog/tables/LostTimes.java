@@ -1,0 +1,27 @@
+package dev.furrow.catalog.tables;
+
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+
+/** How late a row may be dated that was lost, rejected or erased unseen. */
+public final class LostTimes {
+  /** Keeps an end within the years that can be written, whatever {@code max_future} is. */
+  private static final long FURTHEST_AHEAD = 1_000 * 365 * Times.DAY;
+
+  private LostTimes() {}
+
+  /** The last event time of a row that was sent to a table by a time. */
+  public static long lastDated(Table table, long sentBy) {
+    return sentBy + Math.min(Times.of(table.greatestMaxFuture()), FURTHEST_AHEAD);
+  }
+
+  /** See {@link Gap.Version#ahead}. Whoever finds a loss ends its range once the rows were sent. */
+  public static long aheadOf(Table table, Gap.Cause cause, TimeRange range) {
+    return switch (cause) {
+      case RETENTION, COMPACTION, TRUNCATION, RECREATED, SKIPPED, REJECTS, RESTORE, RETIRED ->
+          range.to() == Times.NEVER ? 0 : lastDated(table, range.to()) - range.to();
+      // These stop no score, so their ranges have all the times that they concern.
+      case UNLOADED, DROPPED, RENAMED, DELETION, RECOVERY, UPGRADE, MOVED -> 0;
+    };
+  }
+}

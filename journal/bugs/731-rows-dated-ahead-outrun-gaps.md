@@ -1,0 +1,20 @@
+# A lost row that was dated ahead lay outside its gap
+
+**Found by** a tester (a model), for rejects and Kafka's retention. Restores and erasures were known.
+
+**How it showed.** A window that held such a row was a plain 0 for 9,000.
+
+**Cause.** Each finder of a loss ended its gap at the present, so that a load could fill it, and each used `max_future` in its own way or not at all.
+
+**Fix.** `LostTimes` has the one rule, and the registry applies it to every gap that can be open, whoever finds it. A gap keeps its range, and marks `max_future` past it. Gaps from before level 5 stay as they were.
+
+| Tried or weighed | Why not |
+|---|---|
+| A longer range | No load can fill it, so scores would stop for an hour. |
+| A second, accepted gap | Whoever sends all rows again and closes the gap would leave the other, and 30 days of marks. |
+| Listing those times under `missing` | Programs load what that lists, and were refused for the future. They are `missing_ahead`. |
+| Closing the whole gap to say that none was ahead | A revert of the load that filled it would then pass as whole. |
+
+**Tests.** `LosslessTwinTest`, `RestoreGapTest` and `KafkaGapsTest`. The fault workload now closes a gap after its load, as the guide says.
+
+**Cost.** After a load of just the gap's range, values stay `degraded` until the next hour is loaded too, or the gap is closed.

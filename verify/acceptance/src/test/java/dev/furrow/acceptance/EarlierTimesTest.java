@@ -1,0 +1,147 @@
+package dev.furrow.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.furrow.client.Body;
+import dev.furrow.client.FurrowClient;
+import dev.furrow.client.Load;
+import dev.furrow.client.LoadRequest;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** One stream is current, its twin is an hour behind, and a batch source has missed its loads. */
+class EarlierTimesTest {
+  @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(1);
+
+  private static final long START = Times.wallClock();
+
+  private static Owner owner;
+  private static FurrowClient client;
+
+  @BeforeAll
+  static void define() {
+    owner = Owner.of(CLUSTER);
+    client = owner.client();
+    owner.apply(
+        """
+        sources:
+          - {name: current, id: id, %1$s, watermark: caught_up, %2$s}
+          - {name: behind, id: id, %1$s, watermark: event_time, %2$s}
+          - {name: ledger, id: id, %1$s, feed: batch}
+        views:
+          - {name: links, version: 1, %1$s, feed: stream, watermark: caught_up, %2$s, features: {partner: long}}
+          - {name: current_v, source: current, %3$s}
+          - {name: behind_v, source: behind, %3$s}
+          - {name: ledger_v, source: ledger, %3$s}
+        """
+            .formatted(
+                "team: cards, entity: borrower, time: at",
+                "complete_from: 2020-01-01T00:00:00Z",
+                "version: 1, team: cards, features: {n: {agg: count, window: 7d}}"));
+    String anHourAgo = Times.format(START - Times.HOUR);
+    client.post("/v1/sources/behind/heartbeat", Map.of("time", anHourAgo));
+    client.write(
+        "links@v1", Body.json(List.of(Map.of("borrower", 1, "at", anHourAgo, "partner", 2))));
+    Load load = client.begin(LoadRequest.load("ledger", daysAgo(60, 20)));
+    load.stage(Body.json(List.of(Map.of("borrower", 1, "id", 1, "at", daysAgo(33)))));
+    load.publish();
+    owner.apply(
+        "sources: [{name: ledger, id: id, team: cards, entity: borrower, time: at, feed: batch, max_lag: 1d}]");
+  }
+
+  @AfterAll
+  static void close() {
+    client.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"current, false", "current, true", "behind, false", "behind, true"})
+  void agoHidesNoStreamsLagFromAnyKindOfAnswer(String source, boolean linked) {
+    String model = source + "_" + linked;
+    owner.promote(
+        model,
+        """
+        features: [{name: before, ref: '%s_v@v1:n', ago: 1d%s}]
+        tolerate_lag: 3h
+        model: {kind: linear, weights: [1], missing: 0}
+        """
+            .formatted(source, linked ? ", via: 'links@v1:partner'" : ""));
+    String path = "/v1/models/" + model + "/score";
+    boolean lags = source.equals("behind");
+
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .until(() -> client.post(path, Map.of("entity", 1)).has("degraded") == lags);
+    JsonNode asOf = client.post(path, Map.of("entity", 1)).get("as_of");
+    assertThat(client.post(path, Map.of("entity", 1, "as_of", asOf)).has("degraded"))
+        .isEqualTo(lags);
+
+    Cli cli = CLUSTER.cli();
+    JsonNode scores =
+        cli.json("score-set", "--all=links@v1", "--model", model, "--out", model + ".csv");
+    assertThat(scores.path("degraded_rows").asInt()).isEqualTo(lags ? 1 : 0);
+    cli.write("labels.csv", "borrower,event_time\n1," + asOf.asString() + "\n");
+    String ref = source + "_v@v1:n" + (linked ? " via links@v1:partner" : "") + " ago 1d";
+    JsonNode rows =
+        cli.json("training-set", "labels.csv", "--features", ref, "--out", model + ".jsonl");
+    assertThat(rows.path("stale_rows").asInt()).isEqualTo(lags ? 1 : 0);
+  }
+
+  @Test
+  void itExcusesABatchSourcesAgeButNotTheStreamThatIsReadWithIt() {
+    assertThat(lagOf("ledger_v@v1:n")).isGreaterThan(Duration.ofDays(19));
+    assertThat(lagOf("ledger_v@v1:n ago 30d")).isLessThan(Duration.ofMinutes(30));
+    assertThat(lagOf("ledger_v@v1:n ago 30d", "behind_v@v1:n ago 30d"))
+        .isBetween(Duration.ofHours(1), Duration.ofHours(2));
+  }
+
+  @Test
+  void noImportLeavesABatchSourcesWindowsShortOfRows() {
+    assertThatThrownBy(() -> client.begin(LoadRequest.history("ledger", daysAgo(90, 60), null)))
+        .hasMessageContaining("--available-after");
+
+    Load load = client.begin(LoadRequest.history("ledger", daysAgo(90, 60), Duration.ofDays(1)));
+    load.stage(available(70, 69));
+    assertThatThrownBy(() -> load.stage(available(80, 78)))
+        .hasMessageContainingAll("available_at", "2d", "--available-after");
+  }
+
+  private static Body available(int dated, int availableAt) {
+    return Body.json(
+        List.of(
+            Map.of(
+                "borrower",
+                1,
+                "id",
+                dated,
+                "at",
+                daysAgo(dated),
+                "available_at",
+                daysAgo(availableAt))));
+  }
+
+  private static Duration lagOf(String... features) {
+    JsonNode answer = client.post("/v1/read", Map.of("entity", 1, "features", List.of(features)));
+    return Duration.ofMillis(answer.get("lag_ms").asLong());
+  }
+
+  private static TimeRange daysAgo(int from, int to) {
+    return new TimeRange(START - from * Times.DAY, START - to * Times.DAY);
+  }
+
+  private static String daysAgo(int days) {
+    return Times.format(START - days * Times.DAY);
+  }
+}
