@@ -21,7 +21,9 @@ final class Rules {
       if (command instanceof Command.Tick || command instanceof Command.RestoreCluster) {
         reachLevel(deliberation);
       }
-      return result;
+      return command instanceof Command.Internal
+          ? result
+          : HolderGuard.review(deliberation, result);
     } catch (FurrowException e) {
       deliberation.withdraw();
       return Result.Refused.of(e);
