@@ -295,6 +295,11 @@
         <version>1.12.2</version>
       </dependency>
       <dependency>
+        <groupId>com.google.api.grpc</groupId>
+        <artifactId>proto-google-common-protos</artifactId>
+        <version>2.63.1</version>
+      </dependency>
+      <dependency>
         <groupId>com.squareup.wire</groupId>
         <artifactId>wire-schema-jvm</artifactId>
         <version>7.2.2</version>

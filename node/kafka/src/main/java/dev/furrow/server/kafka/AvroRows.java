@@ -47,7 +47,8 @@ final class AvroRows extends FramedRows {
 
   @Override
   Layout fetchLayout(int id, Member record) {
-    Column all = record(record, parse(id, registry.schema(id).text()));
+    SchemaRegistry.Registered schema = registry.schema(id);
+    Column all = record(record, parse(id, schema.text()), schema.rules());
     return (bytes, offset, length) -> {
       recordBytes = length;
       skipsLeft = 8L * length + 1_024;
@@ -73,10 +74,10 @@ final class AvroRows extends FramedRows {
     throw FurrowException.badInput("schema " + id + " is not a self-contained Avro record");
   }
 
-  private Column record(Member object, Schema record) {
+  private Column record(Member object, Schema record, ReadingRules rules) {
     Column[] columns =
         record.getFields().stream()
-            .map(field -> column(object, record, field))
+            .map(field -> column(object, record, field, rules))
             .toArray(Column[]::new);
     BitSet filled = new BitSet();
     record.getFields().stream()
@@ -91,15 +92,22 @@ final class AvroRows extends FramedRows {
     };
   }
 
-  private Column column(Member object, Schema record, Schema.Field field) {
+  private Column column(Member object, Schema record, Schema.Field field, ReadingRules rules) {
     Member member = memberFor(object, record, field);
     if (member == null) {
       undeclared.add(object.pathTo(field.name()));
       return () -> skip(field.schema(), 0);
     }
+    List<?> tags = field.getObjectProp("confluent:tags") instanceof List<?> own ? own : List.of();
+    if (rules.cover(
+        record.getFullName() + "." + field.name(), tags.stream().map(String::valueOf))) {
+      return () -> {
+        throw ReadingRules.refusal(member);
+      };
+    }
     return member.cell() instanceof Cell cell
         ? filler(cell, field.schema())
-        : nested(member, field.schema());
+        : nested(member, field.schema(), rules);
   }
 
   /** A renamed field keeps its old name as an alias, unless another field has taken that. */
@@ -112,7 +120,7 @@ final class AvroRows extends FramedRows {
         .orElse(null);
   }
 
-  private Column nested(Member object, Schema type) {
+  private Column nested(Member object, Schema type, ReadingRules rules) {
     return switch (type.getType()) {
       case UNION -> {
         // Only as they occur, since a recursive schema has very many ways down a path.
@@ -120,11 +128,11 @@ final class AvroRows extends FramedRows {
         yield () ->
             branches
                 .computeIfAbsent(
-                    in.readIndex(), index -> nested(object, type.getTypes().get(index)))
+                    in.readIndex(), index -> nested(object, type.getTypes().get(index), rules))
                 .read();
       }
       case NULL -> () -> named.or(object.fields());
-      case RECORD -> record(object, type);
+      case RECORD -> record(object, type, rules);
       default ->
           () -> {
             throw object.notAnObject();

@@ -1,13 +1,38 @@
 package dev.furrow.server.kafka;
 
+import com.google.protobuf.AnyProto;
+import com.google.protobuf.ApiProto;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DurationProto;
+import com.google.protobuf.EmptyProto;
+import com.google.protobuf.FieldMaskProto;
+import com.google.protobuf.SourceContextProto;
+import com.google.protobuf.StructProto;
 import com.google.protobuf.TimestampProto;
+import com.google.protobuf.TypeProto;
 import com.google.protobuf.WrappersProto;
+import com.google.type.CalendarPeriodProto;
+import com.google.type.ColorProto;
+import com.google.type.DateProto;
+import com.google.type.DateTimeProto;
+import com.google.type.DayOfWeekProto;
+import com.google.type.DecimalProto;
+import com.google.type.ExprProto;
+import com.google.type.FractionProto;
+import com.google.type.IntervalProto;
+import com.google.type.LatLngProto;
+import com.google.type.MoneyProto;
+import com.google.type.MonthProto;
+import com.google.type.PhoneNumberProto;
+import com.google.type.PostalAddressProto;
+import com.google.type.QuaternionProto;
+import com.google.type.TimeOfDayProto;
 import com.squareup.wire.schema.Field.Label;
 import com.squareup.wire.schema.Location;
 import com.squareup.wire.schema.ProtoType;
@@ -15,16 +40,21 @@ import com.squareup.wire.schema.internal.parser.EnumElement;
 import com.squareup.wire.schema.internal.parser.FieldElement;
 import com.squareup.wire.schema.internal.parser.MessageElement;
 import com.squareup.wire.schema.internal.parser.OneOfElement;
+import com.squareup.wire.schema.internal.parser.OptionElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
 import com.squareup.wire.schema.internal.parser.TypeElement;
 import dev.furrow.core.FurrowException;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,34 +66,54 @@ final class ProtoFiles {
 
   /** Registries know these themselves, and so list no reference for them. */
   private static final Map<String, FileDescriptor> WELL_KNOWN =
-      Map.of(
-          "google/protobuf/timestamp.proto",
-          TimestampProto.getDescriptor(),
-          "google/protobuf/wrappers.proto",
-          WrappersProto.getDescriptor(),
-          "google/type/date.proto",
-          known("google.type", "Date { int32 year = 1; int32 month = 2; int32 day = 3; }"),
-          "google/type/decimal.proto",
-          known("google.type", "Decimal { string value = 1; }"),
-          "google/type/money.proto",
-          known(
-              "google.type",
-              "Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }"),
-          "confluent/type/decimal.proto",
-          known(
-              "confluent.type",
-              "Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }"));
+      Stream.of(
+              AnyProto.getDescriptor(),
+              ApiProto.getDescriptor(),
+              DurationProto.getDescriptor(),
+              EmptyProto.getDescriptor(),
+              FieldMaskProto.getDescriptor(),
+              SourceContextProto.getDescriptor(),
+              StructProto.getDescriptor(),
+              TimestampProto.getDescriptor(),
+              TypeProto.getDescriptor(),
+              WrappersProto.getDescriptor(),
+              CalendarPeriodProto.getDescriptor(),
+              ColorProto.getDescriptor(),
+              DateProto.getDescriptor(),
+              DateTimeProto.getDescriptor(),
+              DayOfWeekProto.getDescriptor(),
+              DecimalProto.getDescriptor(),
+              ExprProto.getDescriptor(),
+              FractionProto.getDescriptor(),
+              IntervalProto.getDescriptor(),
+              LatLngProto.getDescriptor(),
+              MoneyProto.getDescriptor(),
+              MonthProto.getDescriptor(),
+              PhoneNumberProto.getDescriptor(),
+              PostalAddressProto.getDescriptor(),
+              QuaternionProto.getDescriptor(),
+              TimeOfDayProto.getDescriptor(),
+              confluentDecimal())
+          .collect(Collectors.toMap(FileDescriptor::getName, file -> file));
 
+  /** A schema, and the full names of the fields that its rules transform. */
+  record Linked(FileDescriptor file, Set<String> transformed) {}
+
+  private final ReadingRules rules;
+  private final Set<String> transformed = new HashSet<>();
   private final SchemaRegistry registry;
   private final Map<SchemaRegistry.Reference, FileDescriptor> imported = new HashMap<>();
   private int fetched;
 
-  private ProtoFiles(SchemaRegistry registry) {
+  private ProtoFiles(SchemaRegistry registry, ReadingRules rules) {
     this.registry = registry;
+    this.rules = rules;
   }
 
-  static FileDescriptor fetch(SchemaRegistry registry, int id) {
-    return new ProtoFiles(registry).link("schema " + id, registry.schema(id));
+  static Linked fetch(SchemaRegistry registry, int id) {
+    SchemaRegistry.Registered schema = registry.schema(id);
+    ProtoFiles files = new ProtoFiles(registry, schema.rules());
+    return new Linked(files.link("schema " + id, schema), files.transformed);
   }
 
   private FileDescriptor link(String name, SchemaRegistry.Registered schema) {
@@ -79,25 +129,67 @@ final class ProtoFiles {
       }
       imports.put(reference.name(), file);
     }
-    return compile(name, schema.text(), imports);
+    return compile(
+        name,
+        schema.text(),
+        imports,
+        parsed ->
+            noteTransformed(
+                parsed.getPackageName() == null ? "" : parsed.getPackageName() + ".",
+                parsed.getTypes()));
   }
 
-  private static FileDescriptor known(String inPackage, String message) {
-    String text = "syntax = 'proto3'; package %s; message %s".formatted(inPackage, message);
-    return compile(message, text, Map.of());
+  private void noteTransformed(String scope, List<TypeElement> types) {
+    for (TypeElement type : types) {
+      if (type instanceof MessageElement message) {
+        String inner = scope + message.getName() + ".";
+        Stream.concat(
+                message.getFields().stream(),
+                message.getOneOfs().stream().flatMap(choice -> choice.getFields().stream()))
+            .filter(field -> rules.cover(inner + field.getName(), textsIn(field.getOptions())))
+            .forEach(field -> transformed.add(inner + field.getName()));
+        noteTransformed(inner, message.getNestedTypes());
+      }
+    }
   }
 
-  /** A type of an import that is not at hand has no fields, so nothing is read from it. */
-  static FileDescriptor compile(String name, String text, Map<String, FileDescriptor> imports) {
+  /** A field's tags are among these, however its options are spelt. */
+  private static Stream<String> textsIn(Object option) {
+    return switch (option) {
+      case OptionElement named -> textsIn(named.getValue());
+      case Map<?, ?> entries -> textsIn(entries.values());
+      case Collection<?> items -> items.stream().flatMap(ProtoFiles::textsIn);
+      default -> Stream.of(option.toString());
+    };
+  }
+
+  private static FileDescriptor confluentDecimal() {
+    return compile(
+        "confluent/type/decimal.proto",
+        "syntax = 'proto3'; package confluent.type; message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }",
+        Map.of(),
+        _ -> {});
+  }
+
+  /** Whether the field's type is of an import that is not at hand, so the library made one up. */
+  static boolean hasUnknownType(FieldDescriptor field) {
+    return field.getType() == FieldDescriptor.Type.MESSAGE
+        && field.getMessageType().getFile().getName().endsWith(".placeholder.proto");
+  }
+
+  private static FileDescriptor compile(
+      String name,
+      String text,
+      Map<String, FileDescriptor> imports,
+      Consumer<ProtoFileElement> onParsed) {
     try {
       ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
+      onParsed.accept(parsed);
       FileDescriptorProto.Builder file =
           FileDescriptorProto.newBuilder()
               .setName(name)
               .setPackage(Objects.requireNonNullElse(parsed.getPackageName(), ""))
               .setSyntax(Objects.toString(parsed.getSyntax(), "proto2"));
-      // Otherwise proto2 would make different bytes into one text.
-      file.getOptionsBuilder().setJavaStringCheckUtf8(true);
       for (String path : parsed.getPublicImports()) {
         file.addPublicDependency(file.getDependencyCount());
         file.addDependency(imports.containsKey(path) ? imports.get(path).getName() : path);

@@ -4,8 +4,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
-import com.google.protobuf.DynamicMessage;
-import com.google.protobuf.Message;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.Member;
 import dev.furrow.core.rows.RowReader;
@@ -14,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Reads rows from Protobuf records, by the names that their writers' schemas give the fields. */
@@ -27,14 +26,15 @@ final class ProtobufRows extends FramedRows {
 
   @Override
   Layout fetchLayout(int id, Member record) {
-    FileDescriptor file = ProtoFiles.fetch(registry, id);
-    Map<Descriptor, Consumer<Message>> readers = new HashMap<>();
+    ProtoFiles.Linked schema = ProtoFiles.fetch(registry, id);
+    Map<Descriptor, Consumer<WireMessage>> readers = new HashMap<>();
     return (bytes, offset, length) -> {
       CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
-      Descriptor type = messageType(file, in);
-      Message message = DynamicMessage.parseFrom(type, in);
-      in.checkLastTagWas(0);
-      readers.computeIfAbsent(type, _ -> reader(record, type)).accept(message);
+      Descriptor type = messageType(schema.file(), in);
+      WireMessage message = WireMessage.parse(type, record, in);
+      readers
+          .computeIfAbsent(type, _ -> reader(record, type, schema.transformed()))
+          .accept(message);
     };
   }
 
@@ -51,11 +51,11 @@ final class ProtobufRows extends FramedRows {
     return type;
   }
 
-  private Consumer<Message> reader(Member object, Descriptor type) {
-    List<Consumer<Message>> fields = new ArrayList<>();
+  private Consumer<WireMessage> reader(Member object, Descriptor type, Set<String> transformed) {
+    List<Consumer<WireMessage>> fields = new ArrayList<>();
     for (FieldDescriptor field : type.getFields()) {
       if (object.get(field.getName()) instanceof Member member) {
-        fields.add(reader(member, field));
+        fields.add(reader(member, field, transformed));
       } else {
         undeclared.add(object.pathTo(field.getName()));
       }
@@ -63,7 +63,20 @@ final class ProtobufRows extends FramedRows {
     return message -> fields.forEach(field -> field.accept(message));
   }
 
-  private Consumer<Message> reader(Member member, FieldDescriptor field) {
+  private Consumer<WireMessage> reader(
+      Member member, FieldDescriptor field, Set<String> transformed) {
+    if (transformed.contains(field.getFullName())) {
+      return _ -> {
+        throw ReadingRules.refusal(member);
+      };
+    }
+    if (ProtoFiles.hasUnknownType(field)) {
+      return _ -> {
+        throw member.refusal(
+            "has the type %s, which is in no file that the registry gave; register the schema with a reference to that file"
+                .formatted(field.getMessageType().getFullName()));
+      };
+    }
     Cell cell = member.cell();
     if (field.isRepeated() || (cell == null && field.getType() != FieldDescriptor.Type.MESSAGE)) {
       return _ -> {
@@ -72,16 +85,14 @@ final class ProtobufRows extends FramedRows {
     }
     Consumer<Object> target;
     if (cell == null) {
-      Consumer<Message> inner = reader(member, field.getMessageType());
-      target = value -> inner.accept((Message) value);
+      Consumer<WireMessage> inner = reader(member, field.getMessageType(), transformed);
+      target = value -> inner.accept((WireMessage) value);
     } else {
       target = ProtobufValues.into(cell, field);
     }
     return message -> {
       Object value =
-          cell == null
-              ? ProtobufValues.of(message, field)
-              : ProtobufValues.forCell(cell, message, field);
+          cell == null ? message.get(field) : ProtobufValues.forCell(cell, message, field);
       if (value == null || cell != null) {
         named.or(member.fields());
       }

@@ -2,11 +2,10 @@ package dev.furrow.server.kafka;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Message;
 import dev.furrow.core.rows.Cell;
-import dev.furrow.core.rows.RowChecks;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -23,27 +22,17 @@ final class ProtobufValues {
 
   private ProtobufValues() {}
 
-  /** Null if it is unset. A plain proto3 field is never unset: its zero is just not written. */
-  static @Nullable Object of(Message message, FieldDescriptor field) {
-    // The library sets such a value aside, and the field would pass for zero.
-    if (message.getUnknownFields().hasField(field.getNumber())) {
-      throw RowChecks.inField(field.getName(), "holds a value that its schema does not allow");
-    }
-    boolean isUnset = field.hasPresence() && !field.hasDefaultValue() && !message.hasField(field);
-    return isUnset ? null : message.getField(field);
-  }
-
-  /** The same, but no default stands in for a key, an id or a time. */
-  static @Nullable Object forCell(Cell cell, Message message, FieldDescriptor field) {
-    Object value = of(message, field);
-    if (!(cell.holdsKey() || cell.holdsTime()) || message.hasField(field)) {
+  /** Null if it is unset. No default stands in for a key, an id or a time. */
+  static @Nullable Object forCell(Cell cell, WireMessage message, FieldDescriptor field) {
+    Object value = message.get(field);
+    if (!(cell.holdsKey() || cell.holdsTime()) || message.has(field)) {
       return value;
     }
     // As a null, a real key of 0 would be lost to `skip_without_key`.
     if (cell.holdsKey() && !field.hasPresence() && field.getType() != FieldDescriptor.Type.STRING) {
       throw cell.refusal(
           "is either unset or %s, which a plain proto3 field can't tell apart; declare it `optional` in the producer's schema"
-              .formatted(value));
+              .formatted(field.getDefaultValue()));
     }
     return null;
   }
@@ -59,10 +48,10 @@ final class ProtobufValues {
       case DOUBLE -> value -> cell.number((double) value);
       case BOOL -> value -> cell.bool((boolean) value);
       case STRING -> value -> cell.text((String) value);
-      case ENUM -> value -> fillSymbol(cell, (EnumValueDescriptor) value);
+      case ENUM -> value -> fillSymbol(cell, field.getEnumType(), (int) value);
       case MESSAGE, GROUP -> {
-        Consumer<Message> target = wellKnown(cell, field.getMessageType());
-        yield value -> target.accept((Message) value);
+        Consumer<WireMessage> target = wellKnown(cell, field.getMessageType());
+        yield value -> target.accept((WireMessage) value);
       }
       case BYTES ->
           _ -> {
@@ -71,17 +60,17 @@ final class ProtobufValues {
     };
   }
 
-  private static void fillSymbol(Cell cell, EnumValueDescriptor symbol) {
+  private static void fillSymbol(Cell cell, EnumDescriptor type, int number) {
     if (cell.holdsNumber()) {
-      cell.number((long) symbol.getNumber());
-    } else if (symbol.getType().findValueByNumber(symbol.getNumber()) == null) {
-      throw cell.refusal("its schema has no name for the value " + symbol.getNumber());
-    } else {
+      cell.number((long) number);
+    } else if (type.findValueByNumber(number) instanceof EnumValueDescriptor symbol) {
       cell.text(symbol.getName());
+    } else {
+      throw cell.refusal("its schema has no name for the value " + number);
     }
   }
 
-  private static Consumer<Message> wellKnown(Cell cell, Descriptor type) {
+  private static Consumer<WireMessage> wellKnown(Cell cell, Descriptor type) {
     if (WRAPPER.matcher(type.getFullName()).matches()) {
       Consumer<Object> target = into(cell, type.findFieldByName("value"));
       return wrapper -> target.accept(part(wrapper, "value"));
@@ -117,8 +106,7 @@ final class ProtobufValues {
     };
   }
 
-  private static Object part(Message message, String name) {
-    return Objects.requireNonNull(
-        of(message, message.getDescriptorForType().findFieldByName(name)));
+  private static Object part(WireMessage message, String name) {
+    return Objects.requireNonNull(message.get(message.type().findFieldByName(name)));
   }
 }

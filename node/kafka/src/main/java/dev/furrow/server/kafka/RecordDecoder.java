@@ -78,7 +78,7 @@ final class RecordDecoder implements AutoCloseable {
     KafkaSettings kafka = assignment.kafka();
     registry =
         kafka.format() != KafkaSettings.Format.JSON
-            ? new SchemaRegistry(kafka.schemaRegistry(), properties)
+            ? new SchemaRegistry(kafka.schemaRegistry(), kafka.topic(), properties)
             : null;
     whole = new RecordFormat(assignment, RowReader.Scope.ALL, registry);
     identity = new RecordFormat(assignment, RowReader.Scope.IDENTITY, registry);

@@ -19,6 +19,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -42,45 +45,68 @@ final class SchemaRegistry implements AutoCloseable {
 
   private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
-  record Registered(String text, List<Reference> references) {}
+  private static final Pattern CONTEXT = Pattern.compile(":\\.[^:]*:");
+
+  record Registered(String text, List<Reference> references, ReadingRules rules) {}
 
   /** Another schema, which one imports by that name. */
   record Reference(String name, String subject, int version) {}
 
   private final String url;
+  private final String subject;
   private final @Nullable String login;
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private long gaveUpAt = System.nanoTime() - REST_NANOS;
 
-  SchemaRegistry(@Nullable String url, Map<String, String> properties) {
+  SchemaRegistry(@Nullable String url, String topic, Map<String, String> properties) {
     if (url == null || !url.matches("https?://[^?#@\\s]+")) {
       throw FurrowException.refused("the format needs a schema_registry such as https://host:8081");
     }
     this.url = url.replaceFirst("/+$", "");
+    subject = topic + "-value";
     login = properties.get(KafkaProperties.REGISTRY_LOGIN);
   }
 
   /** Throws BAD_INPUT only if the registry itself says that it has no such schema. */
   Registered schema(int id) {
-    return await("/schemas/ids/" + id, "schema " + id);
+    // Each context has its own ids, and the subject tells which. A topic may have no such subject.
+    String path = "/schemas/ids/" + id;
+    return await(
+        () ->
+            fetch(path + "?subject=" + encoded(subject)) instanceof Registered own
+                ? own
+                : fetch(path),
+        "schema " + id);
   }
 
   /** A schema that was deleted may still be that of records in the topic. */
   Registered referenced(Reference reference) {
-    String subject = URLEncoder.encode(reference.subject(), UTF_8).replace("+", "%20");
-    return await(
-        "/subjects/%s/versions/%d?deleted=true".formatted(subject, reference.version()),
-        "schema for one of the imports");
+    String path =
+        "/subjects/%s/versions/%d?deleted=true"
+            .formatted(encoded(reference.subject()), reference.version());
+    return await(() -> fetch(path), "schema for one of the imports");
   }
 
-  private Registered await(String path, String what) {
+  private static String encoded(String subject) {
+    return URLEncoder.encode(subject, UTF_8).replace("+", "%20");
+  }
+
+  /** An import is in the context of the schema that has it, unless it names its own. */
+  private static String inContextOf(JsonNode reply, String subject) {
+    Matcher context = CONTEXT.matcher(reply.path("subject").asString(""));
+    return context.lookingAt() && !CONTEXT.matcher(subject).lookingAt()
+        ? context.group() + subject
+        : subject;
+  }
+
+  private Registered await(Supplier<@Nullable Registered> lookup, String what) {
     long start = System.nanoTime();
     boolean patient = start - gaveUpAt >= REST_NANOS;
-    Registered schema = fetch(path);
+    Registered schema = lookup.get();
     while (schema == null && patient && System.nanoTime() - start < PATIENCE_NANOS) {
       LockSupport.parkNanos(RETRY_NANOS);
-      schema = fetch(path);
+      schema = lookup.get();
     }
     if (schema == null) {
       gaveUpAt = patient ? System.nanoTime() : gaveUpAt;
@@ -105,6 +131,10 @@ final class SchemaRegistry implements AutoCloseable {
       throw FurrowException.unavailable(
           "the schema registry gave no schema (HTTP " + reply.statusCode() + ")");
     }
+    return registered(body);
+  }
+
+  private static Registered registered(JsonNode body) {
     return new Registered(
         body.path("schema").stringValue(),
         body.path("references")
@@ -113,9 +143,10 @@ final class SchemaRegistry implements AutoCloseable {
                 one ->
                     new Reference(
                         one.path("name").asString(""),
-                        one.path("subject").asString(""),
+                        inContextOf(body, one.path("subject").asString("")),
                         one.path("version").asInt(0)))
-            .toList());
+            .toList(),
+        ReadingRules.of(body));
   }
 
   @Override

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.CodedOutputStream;
+import com.sun.management.ThreadMXBean;
 import dev.furrow.catalog.parse.DefinitionParser;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.Row;
@@ -18,8 +20,11 @@ import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -29,7 +34,9 @@ import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One table, read from nested JSON, Avro and Protobuf. */
@@ -247,6 +254,168 @@ class NestedRecordsTest {
                     4,
                     message(1, 1_800_000_000, 2, -1)))
         .hasMessageContaining("does not match");
+  }
+
+  @Test
+  void aPathLeadsIntoTheTypesThatRegistriesKnowAndIntoNoUnknownOne() throws IOException {
+    assertThat(
+            imported(
+                "google/protobuf/duration",
+                "google.protobuf.Duration",
+                "d.seconds",
+                4,
+                message(1, 900)))
+        .isEqualTo("7: 900");
+    assertThat(
+            imported(
+                "google/type/timeofday", "google.type.TimeOfDay", "d.minutes", 4, message(2, 30)))
+        .isEqualTo("7: 30");
+    assertThat(
+            imported(
+                "google/type/interval",
+                "google.type.Interval",
+                "d.end_time.seconds",
+                4,
+                message(2, message(1, 5))))
+        .isEqualTo("7: 5");
+    assertThat(imported("google/type/dayofweek", "google.type.DayOfWeek", "d", 4, 3))
+        .isEqualTo("7: 3");
+    assertThatThrownBy(() -> imported("own", "own.Span", "d.seconds", 4, message(1, 900)))
+        .hasMessageContaining("own.Span");
+    assertThatThrownBy(() -> imported("own", "own.Kind", "d")).hasMessageContaining("own.Kind");
+  }
+
+  private String imported(String file, String type, String path, Object... tagsAndValues)
+      throws IOException {
+    String schema =
+        """
+        syntax = "proto3"; import "%s.proto";
+        message Auth { Card card = 1; int64 id = 2; string at = 3; %s d = 4; }
+        message Card { int64 id = 1; }
+        """;
+    return protobuf(
+        "v: {type: long, path: %s}".formatted(path),
+        schema.formatted(file, type),
+        auth(tagsAndValues));
+  }
+
+  /** Unknown groups and numbers, items of a list, an undeclared message, and another wire type. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"7b08017c", "788001", "2a0141", "32047b08017c", "0a047b08017c", "3d01020304"})
+  void whatNoColumnNamesTakesNoMemory(String piece) throws IOException {
+    registry.put(
+        "/schemas/ids/0",
+        """
+        syntax = "proto3";
+        message Auth { Card card = 1; int64 id = 2; string at = 3; int64 v = 4;
+          repeated string notes = 5; Card spare = 6; int64 odd = 7; }
+        message Card { int64 id = 1; }
+        """);
+    TableSchema table = table("v: long");
+    ProtobufRows rows = new ProtobufRows(new RowReader(table), registry.client);
+    read(rows, table, new byte[1], auth(4, 5));
+    byte[] record = join(new byte[6], auth(4, 5), HexFormat.of().parseHex(piece.repeat(500_000)));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    Row row = rows.read(record, 0, record.length);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(record.length);
+    assertThat(show(table, row, rows.named)).isEqualTo("7: 5");
+  }
+
+  @Test
+  void endlessGroupsAreABadRecord() throws IOException {
+    String schema = "message Auth { optional int64 id = 2; }";
+    byte[] groups = HexFormat.of().parseHex("7b".repeat(1_000_000));
+    assertThatThrownBy(() -> protobuf("v: long", schema, groups))
+        .hasMessageContaining("does not match");
+  }
+
+  @Test
+  void aSchemaAndItsImportsComeFromTheContextOfTheTopicsSubject() throws IOException {
+    String auth =
+        "syntax = 'proto3'; import 'card.proto'; message Auth { Card card = 1; int64 id = 2; string at = 3; %s }";
+    registry.put("/subjects/card/versions/1", "syntax = 'proto3'; message Card { int64 id = 2; }");
+    registry.put(
+        "/subjects/%3A.europe%3Acard/versions/1",
+        "syntax = 'proto3'; message Card { int64 id = 1; }");
+    registry.put(
+        "/schemas/ids/0?subject=auths-value",
+        Map.of(
+            "subject", ":.europe:auths-value",
+            "schema", auth.formatted("int64 fee = 4; int64 v = 5;"),
+            "references", List.of(new SchemaRegistry.Reference("card.proto", "card", 1))));
+
+    assertThat(
+            protobuf(
+                "v: long", auth.formatted("int64 v = 4; int64 fee = 5;"), auth(4, 3, 5, 9_000)))
+        .isEqualTo("7: 9000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          false | domainRules   | TRANSFORM | WRITEREAD | 'tags': ['PII']
+          false | domainRules   | TRANSFORM | READ      | 'tags': ['OUTER']
+          false | domainRules   | TRANSFORM | WRITEREAD | 'tags': ['LISTED']
+          false | domainRules   | TRANSFORM | WRITEREAD | 'tags': []
+          false | encodingRules | TRANSFORM | WRITEREAD | 'tags': ['UNREAD']
+          true  | domainRules   | TRANSFORM | WRITEREAD | 'tags': ['UNREAD']
+          true  | domainRules   | TRANSFORM | WRITE     | 'tags': ['PII']
+          true  | domainRules   | CONDITION | WRITEREAD | 'tags': ['PII']
+          true  | domainRules   | TRANSFORM | WRITEREAD | 'disabled': true
+          """)
+  void aFieldThatARuleTransformsOnReadingIsRefused(
+      boolean isRead, String phase, String kind, String mode, String more) throws Throwable {
+    String rules =
+        "{'%s': [{'type': 'ENCRYPT', 'kind': '%s', 'mode': '%s', %s}]}"
+            .formatted(phase, kind, mode, more);
+    String avro =
+        AVRO.replace("{\"name\": \"mcc\",", "{'confluent:tags': ['PII'], 'name': 'mcc',")
+            .replace("{\"name\": \"shop\",", "{'confluent:tags': ['OUTER'], 'name': 'shop',")
+            .replace(" {\"name\": \"city\",", "{'confluent:tags': ['UNREAD'], 'name': 'city',");
+    String protobuf =
+        """
+        syntax = 'proto3'; import 'confluent/meta.proto';
+        message Auth { Card card = 1; int64 id = 2; string at = 3; Shop shop = 4 [(confluent.field_meta).tags = 'OUTER'];
+          string city = 5 [(confluent.field_meta).tags = 'UNREAD']; }
+        message Card { int64 id = 1; }
+        message Shop { int32 mcc = 1 [(confluent.field_meta) = {tags: ['OTHER', 'PII']}]; Place place = 2; }
+        message Place { string city = 1; }
+        """;
+    Map<String, ThrowingSupplier<String>> readers =
+        Map.of(
+            avro,
+            () ->
+                avro(
+                    new AvroRows(new RowReader(TABLE), registry.client),
+                    "{'Shop': {'mcc': 5, 'place': {'city': 'Brno'}}}"),
+            protobuf,
+            () ->
+                read(
+                    new ProtobufRows(new RowReader(TABLE), registry.client),
+                    TABLE,
+                    new byte[1],
+                    auth(4, message(1, 5, 2, message(1, "Brno")))));
+
+    for (var reader : readers.entrySet()) {
+      registry.put(
+          "/schemas/ids/0",
+          Map.of(
+              "schema", reader.getKey().replace('\'', '"'),
+              "ruleSet", Json.MAPPER.readTree(rules.replace('\'', '"')),
+              "metadata", Map.of("tags", Map.of("**.city", List.of("LISTED")))));
+      if (isRead) {
+        assertThat(reader.getValue().get()).isEqualTo("7: 5 Brno");
+      } else {
+        assertThatThrownBy(reader.getValue()::get).hasMessageContaining("a rule of its schema");
+      }
+    }
   }
 
   private String value(String type, String field, Object... tagsAndValues) throws IOException {

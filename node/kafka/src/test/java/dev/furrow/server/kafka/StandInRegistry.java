@@ -5,6 +5,7 @@ import dev.furrow.core.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -20,18 +21,25 @@ final class StandInRegistry implements AutoCloseable {
         "/",
         call -> {
           try (call) {
-            Object reply = replies.get(call.getRequestURI().getRawPath());
+            URI asked = call.getRequestURI();
+            Object reply = replies.getOrDefault(asked.toString(), replies.get(asked.getRawPath()));
             call.sendResponseHeaders(reply == null ? 404 : 200, 0);
             call.getResponseBody()
                 .write(Json.bytes(reply == null ? Map.of("error_code", 40403) : reply));
           }
         });
     server.start();
-    client = new SchemaRegistry("http://127.0.0.1:" + server.getAddress().getPort(), Map.of());
+    client =
+        new SchemaRegistry("http://127.0.0.1:" + server.getAddress().getPort(), "auths", Map.of());
   }
 
   void put(String path, String schema, SchemaRegistry.Reference... references) {
     replies.put(path, Map.of("schema", schema, "references", references));
+  }
+
+  /** A whole reply. One whose path has a query is given only for that query. */
+  void put(String path, Map<String, ?> reply) {
+    replies.put(path, reply);
   }
 
   @Override
