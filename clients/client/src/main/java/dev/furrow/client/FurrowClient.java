@@ -83,7 +83,8 @@ public final class FurrowClient implements AutoCloseable {
         target,
         name ->
             new WriteOrder(
-                new RowKeys(() -> call(ask, Table.class).thenApply(Table::schema)), timeout));
+                new RowKeys(!isView(target), () -> call(ask, Table.class).thenApply(Table::schema)),
+                timeout));
   }
 
   private CompletableFuture<Receipt> sendRows(String target, Body rows) {

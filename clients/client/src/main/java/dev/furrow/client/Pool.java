@@ -12,6 +12,9 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +22,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +51,13 @@ final class Pool {
   private static final int MAX_ANSWER_BYTES = 1 << 30;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
+  /** Netty would look a name up on the loop, which has the timers and the other nodes' calls. */
+  private static final Executor LOOKUPS =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("furrow-lookup", true));
+
   private final EventLoop loop;
+  private final String host;
+  private final int port;
   private final long lingerNanos;
   private final int maxConnecting;
 
@@ -73,8 +85,8 @@ final class Pool {
     this.lingerNanos = linger.toNanos();
     this.maxConnecting = tls == null ? MAX_CONNECTING : 1;
     this.lastScoreAt = System.nanoTime() - lingerNanos;
-    String host = node.url.getHost();
-    int port = node.url.getPort();
+    this.host = node.url.getHost();
+    this.port = node.url.getPort();
     this.bootstrap =
         new Bootstrap()
             .group(loop)
@@ -83,7 +95,6 @@ final class Pool {
             .option(ChannelOption.SO_KEEPALIVE, true)
             // A socket that took a dead local node's port must not keep it from listening again.
             .option(ChannelOption.SO_REUSEADDR, true)
-            .remoteAddress(host, port)
             .handler(
                 new ChannelInitializer<>() {
                   @Override
@@ -185,13 +196,24 @@ final class Pool {
     while (needsConnection()) {
       connections++;
       connecting++;
-      ChannelFuture attempt = bootstrap.connect();
-      attempt.addListener(done -> connected(attempt));
+      CompletableFuture.supplyAsync(() -> new InetSocketAddress(host, port), LOOKUPS)
+          .thenAcceptAsync(this::connect, loop);
     }
     if (!growsLater && waiting.size() > 0 && scoring.size() >= MAX_SCORING_CONNECTIONS) {
       growsLater = true;
       loop.schedule(this::growAgain, HELD_UP_NANOS / 4, TimeUnit.NANOSECONDS);
     }
+  }
+
+  private void connect(InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      connections--;
+      failWaiting(new UnknownHostException(host));
+      connectAgain();
+      return;
+    }
+    ChannelFuture attempt = bootstrap.connect(address);
+    attempt.addListener(done -> connected(attempt));
   }
 
   private void growAgain() {

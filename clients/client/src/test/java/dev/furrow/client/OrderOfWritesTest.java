@@ -6,10 +6,17 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.furrow.client.FakeNode.Reply;
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.Field;
+import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Json;
+import dev.furrow.core.rows.JsonRows;
+import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.TableSchema;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,6 +78,35 @@ class OrderOfWritesTest {
     assertWaitsForABlockingWrite(() -> client.heartbeat("events", 1));
 
     assertThat(stored).containsExactly(text("first"), "heartbeat");
+  }
+
+  @Test
+  void aChangeThatGivesARowAnotherTimeWaitsAndAnotherRowDoesNot() throws Exception {
+    TableSchema table =
+        TableSchema.source(16, "events", "e", List.of(new Field("v", FieldType.STRING)));
+    List<CompletableFuture<Receipt>> writes = new ArrayList<>();
+    for (String value : List.of("first", "change", "other")) {
+      Map<String, Object> row =
+          Map.of(
+              "e",
+              7,
+              "event_id",
+              value.equals("other") ? 2 : 1,
+              "event_time",
+              "2027-01-01T00:00:0" + writes.size() + "Z",
+              "v",
+              value);
+      writes.add(
+          client.writeAsync(
+              "events", Body.rows(new JsonRows(new RowReader(table)).readAll(Json.bytes(row)))));
+    }
+    writes.get(2).get(1, MINUTES);
+    Thread.sleep(TIME_TO_OVERTAKE_MILLIS);
+    assertThat(stored).singleElement().asString().contains("other");
+
+    letGo.complete(null);
+    writes.get(1).get(1, MINUTES);
+    assertThat(stored).hasSize(3).last().asString().contains("change");
   }
 
   private void assertWaitsForABlockingWrite(Runnable later) throws Exception {
