@@ -115,7 +115,7 @@ def _require_no_namesake(
         raise FurrowError(
             "bad_input",
             f"field '{name}': beside {'.'.join(min(signs))}, the column {name} may not be the one at its"
-            f" path; if it is, rename it to {path}, and otherwise drop it",
+            f" path; rename the right one to {path}",
         )
 
 

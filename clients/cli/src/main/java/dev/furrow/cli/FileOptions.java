@@ -63,7 +63,7 @@ sealed class FileOptions permits RowOptions {
 
   @Option(
       names = "--time-unit",
-      paramLabel = "s|ms|us|ns",
+      paramLabel = "[utc_|local_]s|ms|us|ns",
       description = "Of times that are numbers. Default: the definition's time_unit.")
   @Nullable String timeUnit;
 
@@ -81,6 +81,10 @@ sealed class FileOptions permits RowOptions {
     if (timeFormat != null && rules.lacksZone()) {
       throw FurrowException.badInput(
           "--time-format needs the zone that such times are in; add --time-zone UTC, or one such as Europe/Prague");
+    }
+    boolean setsCounts = timeUnit != null && (timeZone != null || rules.countsLocally());
+    if (setsCounts && rules.doubtAboutCounts() instanceof String doubt) {
+      throw FurrowException.badInput(doubt);
     }
     return rules;
   }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.util.JsonGeneratorDelegate;
 import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -79,11 +78,7 @@ public record Body(String contentType, byte[] bytes) {
       @Override
       public JsonGenerator writeNumber(float value) {
         super.writeNumber(value);
-        TokenStreamContext place = streamWriteContext();
-        int depthOfRow = place.inObject() && place.getParent().inArray() ? 2 : 1;
-        if (place.inObject() && place.getNestingDepth() == depthOfRow) {
-          floats.note(place.currentName(), value, bytes.size() + streamWriteOutputBuffered());
-        }
+        floats.note(streamWriteContext(), value, bytes.size() + streamWriteOutputBuffered());
         return this;
       }
     };

@@ -3,12 +3,15 @@ package dev.furrow.files;
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
+import dev.furrow.core.rows.FlatColumns;
 import dev.furrow.core.rows.RowReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Which column of a file with a header fills which cell of a row.
@@ -26,13 +29,37 @@ record Binding(List<Column> columns, List<String> ignored, List<String> absent) 
         .toList();
   }
 
-  static Binding of(List<String> header, InputFile file, RowReader reader) {
+  /** The same, as a file with that header would name them. */
+  static List<String> required(List<String> header, InputFile file, RowReader reader) {
+    return required(file, reader).stream().map(flat(header, reader)::nameOf).toList();
+  }
+
+  private static FlatColumns flat(List<String> header, RowReader reader) {
+    return new FlatColumns(reader.schema(), ColumnNames.in(header));
+  }
+
+  /**
+   * @param mayBeNested whether the column at a position may hold objects
+   */
+  static Binding of(
+      List<String> header, IntPredicate mayBeNested, InputFile file, RowReader reader) {
+    Map<String, Boolean> isNested = new HashMap<>();
+    FlatColumns flat =
+        flat(header, reader)
+            .requireNoNamesake(
+                name ->
+                    isNested.computeIfAbsent(
+                        name,
+                        _ ->
+                            ColumnNames.has(header, name)
+                                && mayBeNested.test(ColumnNames.find(header, name))));
     List<Column> columns = new ArrayList<>();
     for (Cell cell : reader.cells()) {
-      int index = ColumnNames.find(header, cell.name());
+      String name = flat.nameOf(cell.name());
+      int index = ColumnNames.find(header, name);
       // A column that is exactly another field's name is never a loose spelling of this one.
       if (index >= 0
-          && Objects.requireNonNullElse(reader.cell(header.get(index)), cell).equals(cell)) {
+          && (header.get(index).equals(name) || reader.cell(header.get(index)) == null)) {
         columns.add(new Column(index, cell));
       }
     }
@@ -47,7 +74,7 @@ record Binding(List<Column> columns, List<String> ignored, List<String> absent) 
       ignored.remove(header.get(column.index));
     }
     if (!given.containsAll(reader.requiredColumns())) {
-      throw FurrowException.badInput(ColumnNames.lacking(header, required(file, reader)));
+      throw FurrowException.badInput(ColumnNames.lacking(header, required(header, file, reader)));
     }
     ignored.removeIf(String::isEmpty);
     List<String> absent =

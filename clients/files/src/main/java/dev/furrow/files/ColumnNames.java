@@ -3,8 +3,11 @@ package dev.furrow.files;
 import dev.furrow.core.FurrowException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Matches the columns of a file to those of a table, as a person would. */
 final class ColumnNames {
@@ -21,6 +24,12 @@ final class ColumnNames {
 
   static boolean has(List<String> header, String name) {
     return header.stream().map(ColumnNames::loose).anyMatch(loose(name)::equals);
+  }
+
+  /** The same test, for many names. */
+  static Predicate<String> in(List<String> header) {
+    Set<String> names = header.stream().map(ColumnNames::loose).collect(Collectors.toSet());
+    return name -> names.contains(loose(name));
   }
 
   static String lacking(List<String> header, List<String> required) {

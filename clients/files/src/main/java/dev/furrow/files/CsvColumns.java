@@ -44,8 +44,10 @@ final class CsvColumns implements UntypedColumns {
     Binding binding;
     DecimalMark stated;
     try {
-      layout = CsvLayout.find(file, options, Binding.required(file, reader));
-      binding = Binding.of(layout.header(), file, reader);
+      layout = CsvLayout.find(file, options, names -> Binding.required(names, file, reader));
+      binding =
+          Binding.of(
+              layout.header(), column -> layout.mayBeNested(file, options, column), file, reader);
       stated = layout.decimalMark(file, options, binding.numbers());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

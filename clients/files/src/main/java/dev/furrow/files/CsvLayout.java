@@ -3,9 +3,11 @@ package dev.furrow.files;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import dev.furrow.core.FurrowException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,7 @@ record CsvLayout(char separator, boolean padded, long headerLine, List<String> h
   private static final int HEADER_SEARCH_RECORDS = 50;
   private static final int SAMPLE_RECORDS = 2000;
 
-  static CsvLayout find(InputFile file, CsvOptions options, List<String> required)
+  static CsvLayout find(InputFile file, CsvOptions options, UnaryOperator<List<String>> requiredIn)
       throws IOException {
     List<CsvLayout> candidates = new ArrayList<>();
     for (char separator : SEPARATORS) {
@@ -32,18 +34,38 @@ record CsvLayout(char separator, boolean padded, long headerLine, List<String> h
       }
     }
     Comparator<CsvLayout> likelihood =
-        Comparator.<CsvLayout>comparingLong(layout -> layout.matches(required))
+        Comparator.<CsvLayout>comparingLong(
+                layout -> layout.matches(requiredIn.apply(layout.header)))
             .thenComparingLong(layout -> -layout.headerLine)
             .thenComparingInt(layout -> layout.header.size());
     CsvLayout best =
         candidates.stream()
             .max(likelihood)
             .orElseThrow(() -> FurrowException.badInput("the file is empty"));
+    List<String> required = requiredIn.apply(best.header);
     if (best.matches(required) < required.size()) {
       throw FurrowException.badInput(ColumnNames.lacking(best.header, required));
     }
     return new CsvLayout(
         best.separator, best.separatorIsPadded(file, options), best.headerLine, best.header);
+  }
+
+  /** Whether a column's first rows have only nulls and objects, as JSON or Python prints them. */
+  boolean mayBeNested(InputFile file, CsvOptions options, int column) {
+    Nulls nulls = options.nulls();
+    try (CsvRecords records = rows(file, options)) {
+      return firstRecords(records, SAMPLE_RECORDS).stream()
+          .filter(record -> record.getFieldCount() == header.size())
+          .map(record -> record.getField(column))
+          .allMatch(
+              text ->
+                  text.isEmpty()
+                      || nulls.hasText(text)
+                      || text.startsWith("{")
+                      || text.startsWith("Row("));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Opens the file just below its header. */

@@ -22,8 +22,10 @@ final class CsvRowFile extends RowFile {
 
   CsvRowFile(InputFile file, RowReader reader, CsvOptions options) throws IOException {
     super(file, reader, options);
-    layout = CsvLayout.find(file, options, Binding.required(file, reader));
-    binding = Binding.of(layout.header(), file, reader);
+    layout = CsvLayout.find(file, options, names -> Binding.required(names, file, reader));
+    binding =
+        Binding.of(
+            layout.header(), column -> layout.mayBeNested(file, options, column), file, reader);
     columns = binding.columns().toArray(Binding.Column[]::new);
     useFoldersWhereAbsent(binding::hasColumn);
     numerals =

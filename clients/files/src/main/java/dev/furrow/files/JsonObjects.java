@@ -4,6 +4,7 @@ import dev.furrow.core.Json;
 import dev.furrow.core.rows.JsonRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -27,9 +28,9 @@ final class JsonObjects implements AutoCloseable {
   /** Shows NaN, and the options' spellings of null, as nulls. */
   private static final class WithNulls extends JsonParserDelegate {
     private final Nulls nulls;
-    private final Function<String, Nulls.Target> targets;
+    private final Function<TokenStreamContext, Nulls.Target> targets;
 
-    WithNulls(JsonParser parser, Nulls nulls, Function<String, Nulls.Target> targets) {
+    WithNulls(JsonParser parser, Nulls nulls, Function<TokenStreamContext, Nulls.Target> targets) {
       super(parser);
       this.nulls = nulls;
       this.targets = targets;
@@ -57,9 +58,7 @@ final class JsonObjects implements AutoCloseable {
 
     /** A fraction that no number field takes, as in a label file, is a double. */
     private Nulls.Target targetOf(JsonToken token) {
-      TokenStreamContext outer = streamReadContext().getParent();
-      boolean isNested = outer != null && outer.inObject();
-      Nulls.Target target = isNested ? Nulls.Target.TEXT : targets.apply(currentName());
+      Nulls.Target target = targets.apply(streamReadContext());
       return target == Nulls.Target.TEXT && token == JsonToken.VALUE_NUMBER_FLOAT
           ? Nulls.Target.DOUBLE
           : target;
@@ -70,9 +69,9 @@ final class JsonObjects implements AutoCloseable {
   private final JsonParser parser;
 
   /**
-   * @param targets by member, what its column makes of a text
+   * @param targets by place, what its column makes of a text
    */
-  JsonObjects(InputFile file, Nulls nulls, Function<String, Nulls.Target> targets)
+  JsonObjects(InputFile file, Nulls nulls, Function<TokenStreamContext, Nulls.Target> targets)
       throws IOException {
     input = TextInput.open(file);
     try {
@@ -98,14 +97,22 @@ final class JsonObjects implements AutoCloseable {
     return token != null;
   }
 
-  /** Reads on until an object has the member; false if none does. */
-  boolean findMember(String column) {
+  /** Reads on until a row has a member at those steps, or a null on the way; false if none does. */
+  boolean findMember(List<String> steps) {
     while (advance()) {
-      for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
-        if (name.equals(column)) {
-          return true;
-        }
-        parser.nextToken();
+      if (objectHas(steps)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean objectHas(List<String> steps) {
+    for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
+      boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+      if (name.equals(steps.getFirst())
+          && (steps.size() == 1 || !isObject || objectHas(steps.subList(1, steps.size())))) {
+        return true;
       }
     }
     return false;

@@ -2,6 +2,7 @@ package dev.furrow.files;
 
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.rows.JsonPlaces;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
@@ -46,13 +47,14 @@ final class JsonRowFile extends RowFile {
   }
 
   private JsonObjects open() throws IOException {
-    return new JsonObjects(file, nulls, name -> Nulls.Target.of(reader.cell(name)));
+    JsonPlaces places = new JsonPlaces(reader);
+    return new JsonObjects(file, nulls, place -> Nulls.Target.of(places.cellAt(place)));
   }
 
   /** JSON may leave out its nulls, so only the whole file shows that a column is absent. */
   private boolean isEverNamed(String column) {
     try (JsonObjects all = open()) {
-      return all.findMember(column);
+      return all.findMember(reader.schema().stepsTo(column));
     } catch (JacksonException | FurrowException e) {
       return true; // The reading itself gets there, and names the line.
     } catch (IOException e) {

@@ -125,9 +125,14 @@ public final class LabelFile {
         if (file.format() != Format.JSON_LINES) {
           requireNoneOf(rows.absentFields(), file);
         }
+        Footer footer = new Footer(options.nulls());
         for (Row row; (row = rows.next()) != null; count++) {
+          if (schema.timeColumn().equals(TableSchema.NO_TIME)) {
+            footer.note(row.entityText(), rows);
+          }
           action.accept(row);
         }
+        footer.requireAbsent();
         absent.retainAll(rows.absentFields());
       }
     }

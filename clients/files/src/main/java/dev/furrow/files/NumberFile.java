@@ -63,7 +63,7 @@ public final class NumberFile {
   private static ArrayNode readCsv(InputFile file, int limit) {
     ArrayNode rows = Json.MAPPER.createArrayNode();
     try {
-      CsvLayout layout = CsvLayout.find(file, CsvOptions.DEFAULTS, REQUIRED);
+      CsvLayout layout = CsvLayout.find(file, CsvOptions.DEFAULTS, _ -> REQUIRED);
       try (CsvRecords records = layout.rows(file, CsvOptions.DEFAULTS)) {
         try {
           for (CsvRecord record; rows.size() < limit && (record = records.next()) != null; ) {

@@ -31,8 +31,7 @@ final class ParquetRowFile extends RowFile {
       ParquetSource source = new ParquetSource(duck, file);
       String relation = source.relation();
       List<Duck.Column> header = duck.columns(relation);
-      reader.schema().requireFlat(source.names());
-      binding = Binding.of(source.names(), file, reader);
+      binding = Binding.of(source.names(), _ -> true, file, reader);
       useFoldersWhereAbsent(binding::hasColumn);
       columns =
           binding.columns().stream()

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Cell;
+import dev.furrow.core.rows.FlatColumns;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
@@ -39,10 +40,11 @@ final class RowConverter {
   RowConverter(TableSchema table, boolean isImport, StructType frame) {
     reader = isImport ? RowReader.forImport(table) : new RowReader(table);
     List<String> names = List.of(frame.fieldNames());
-    table.requireFlat(names);
+    Predicate<String> isGiven = column -> indexOf(column, names) >= 0;
+    FlatColumns flat = new FlatColumns(table, isGiven).requireNoNamesake(isGiven);
     ignored = new ArrayList<>(names);
     for (Cell cell : reader.cells()) {
-      int index = indexOf(cell.name(), names);
+      int index = indexOf(flat.nameOf(cell.name()), names);
       if (index >= 0) {
         columns.add(new Column(index, copier(index, frame.fields()[index].dataType(), cell)));
         ignored.remove(names.get(index));
@@ -56,7 +58,7 @@ final class RowConverter {
     identity =
         Stream.concat(table.keyColumns().stream(), Stream.of(table.timeColumn(), table.idColumn()))
             .filter(Objects::nonNull)
-            .map(column -> indexOf(column, names))
+            .map(column -> indexOf(flat.nameOf(column), names))
             .toList();
   }
 

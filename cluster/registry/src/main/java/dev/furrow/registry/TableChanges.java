@@ -117,6 +117,7 @@ final class TableChanges {
       requireOwnSecrets(table);
       requireNamedFields(table);
       requireFitKeying(table);
+      requireClearTimes(before, table);
       if (deliberation.since(Level.V0_4)) {
         requireZoneOfFormat(before, table);
         requireOwnPlaces(table.schema());
@@ -159,6 +160,20 @@ final class TableChanges {
       plan.invalid(
           table.name(),
           "time_format needs the zone that such times are in; add `time_zone: UTC`, or one such as Europe/Prague");
+    }
+  }
+
+  /** A unit that was applied beside a zone, with no word on it, goes on counting in UTC. */
+  private void requireClearTimes(@Nullable Table before, Table table) {
+    TimeRules rules = table.schema().timeRules();
+    if (!deliberation.since(rules.firstLevel())) {
+      plan.conflicts(
+          table.name(),
+          "its times can't be read so during an upgrade; run `furrow upgrade finish` first");
+    } else if (deliberation.since(Level.V0_5)
+        && rules.doubtAboutCounts() instanceof String doubt
+        && (before == null || !doubt.equals(before.schema().timeRules().doubtAboutCounts()))) {
+      plan.invalid(table.name(), doubt);
     }
   }
 

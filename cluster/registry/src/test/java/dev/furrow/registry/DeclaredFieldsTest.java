@@ -4,6 +4,7 @@ import static dev.furrow.registry.Harness.ADMIN;
 import static dev.furrow.registry.Harness.applying;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
@@ -196,6 +197,30 @@ class DeclaredFieldsTest {
     assertThat(again.soFar().table(ID).schema().maxFuture()).hasHours(2);
 
     harness.run(source("time_format: dd.MM.yyyy, time_zone: Europe/Prague"));
+  }
+
+  @Test
+  void aNewUnitBesideAZoneSaysWhatItCountsAndAnOldOneStays() {
+    String unsaid = "time_unit: us, time_zone: Asia/Tokyo";
+    assertThat(harness.refused(ErrorCode.BAD_INPUT, ADMIN, source(unsaid)).message())
+        .contains("defs.yaml:2", "utc_us", "local_us");
+    harness.refused(ErrorCode.BAD_INPUT, ADMIN, source("time_unit: local_us"));
+
+    Catalog old = afterOld(harness.catalog(), source(unsaid));
+    Deliberation again = new Deliberation(old, Harness.START + 1, ADMIN, Level.V0_5);
+    ApplyRules.apply(again, source(unsaid + ", max_future: 2h"));
+    assertThat(again.soFar().table(ID).schema().maxFuture()).hasHours(2);
+
+    harness.run(source("time_unit: us, time_zone: Etc/UTC"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"time_unit: utc_us", "time_format: 'dd.MM.yy{1930}'"})
+  void timeRulesThatOldNodesCannotReadAwaitTheUpgradesEnd(String rule) {
+    Deliberation mixed = new Deliberation(harness.catalog(), Harness.START + 1, ADMIN, Level.V0_4);
+
+    assertThatThrownBy(() -> ApplyRules.apply(mixed, source("time_zone: UTC, " + rule)))
+        .hasMessageContaining("upgrade finish");
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package dev.furrow.catalog.parse;
 
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -119,6 +120,18 @@ final class ElementReader {
     return documents;
   }
 
+  /** A string field stores the number 7995.0 as 7995, and only quotes show that text is meant. */
+  private static void requireNoPointZero(ScalarEvent category, Element here) {
+    if (category.isPlain()
+        && category.getValue().matches("-?\\d{1,30}\\.0{1,9}|\\d(\\.\\d{1,20})?[eE]\\+\\d\\d")) {
+      throw here.error(
+          "write %s for that number, or \"%s\" in quotes for that text"
+              .formatted(
+                  new BigDecimal(category.getValue()).stripTrailingZeros().toPlainString(),
+                  category.getValue()));
+    }
+  }
+
   /** Reads the value that begins with {@code start}, placing it at its key if it has one. */
   private Element element(NodeEvent start, Event place, String label, int depth) {
     String text =
@@ -133,6 +146,9 @@ final class ElementReader {
     refuseTag(start);
     if (start instanceof ScalarEvent scalar && EXPRESSIONS.contains(label)) {
       requireUnchanged(scalar, here);
+    }
+    if (label.equals("categories") && start.equals(place) && start instanceof ScalarEvent item) {
+      requireNoPointZero(item, here);
     }
     int valuesBefore = values;
     long charactersBefore = characters;

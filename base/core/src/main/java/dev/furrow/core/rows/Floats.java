@@ -12,15 +12,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamContext;
 
 /**
  * The 32-bit floats of some JSON rows. JSON hides that a number was one, and only the table's types
- * say whether it is too coarse, so the media type lists each column's largest. Where a header can't
- * hold that list, a tab follows each float, which leaves the JSON's meaning alone.
+ * say whether it is too coarse, so the media type lists each column's largest, under its path's
+ * names with slashes between them. Where a header can't hold that list, a tab follows each float,
+ * which leaves the JSON's meaning alone.
  */
 public final class Floats {
   public static final String PARAMETER = "float32";
@@ -34,13 +38,14 @@ public final class Floats {
   /** The JSON to send, and what to append to its media type. */
   public record Marked(String parameter, byte[] json) {}
 
-  private final Map<String, Float> largest = new HashMap<>();
+  private final Map<List<String>, Float> largest = new HashMap<>();
   private final BitSet ends = new BitSet();
 
   /** Takes a float whose digits end just before byte {@code end} of the JSON. */
-  public void note(String column, float value, int end) {
-    if (Float.isFinite(value)) {
-      largest.merge(column, Math.abs(value), Math::max);
+  public void note(TokenStreamContext place, float value, int end) {
+    List<String> steps = JsonPlaces.stepsTo(place);
+    if (Float.isFinite(value) && !steps.isEmpty()) {
+      largest.merge(steps, Math.abs(value), Math::max);
       ends.set(end);
     }
   }
@@ -48,7 +53,14 @@ public final class Floats {
   /** Takes the JSON whose floats were noted. */
   public Marked mark(byte[] json) {
     StringJoiner list = new StringJoiner(",", "; " + PARAMETER + "=\"", "\"").setEmptyValue("");
-    largest.forEach((column, value) -> list.add(URLEncoder.encode(column, UTF_8) + ":" + value));
+    largest.forEach(
+        (steps, value) ->
+            list.add(
+                steps.stream()
+                        .map(step -> URLEncoder.encode(step, UTF_8))
+                        .collect(Collectors.joining("/"))
+                    + ":"
+                    + value));
     if (list.length() <= MAX_CHARS) {
       return new Marked(list.toString(), json);
     }
@@ -73,18 +85,24 @@ public final class Floats {
 
   /** Refuses what the parameter's entries name, as a file's float would be refused. */
   public static void requireIntact(List<String> entries, byte[] json, RowReader reader) {
+    if (entries.isEmpty()) {
+      return;
+    }
+    JsonPlaces places = new JsonPlaces(reader);
     if (entries.equals(List.of(TABBED))) {
-      requireTabbedIntact(json, reader);
+      requireTabbedIntact(json, places);
     } else {
-      entries.forEach(entry -> requireIntact(entry, reader));
+      entries.forEach(entry -> requireIntact(entry, places));
     }
   }
 
-  private static void requireTabbedIntact(byte[] json, RowReader reader) {
+  private static void requireTabbedIntact(byte[] json, JsonPlaces places) {
     try (JsonParser parser = Json.MAPPER.createParser(json)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        String column = token == JsonToken.VALUE_NUMBER_FLOAT ? parser.currentName() : null;
-        Cell cell = column == null ? null : reader.cell(column);
+        Cell cell =
+            token == JsonToken.VALUE_NUMBER_FLOAT
+                ? places.cellAt(parser.streamReadContext())
+                : null;
         if (cell != null) {
           long end = parser.currentTokenLocation().getByteOffset() + parser.getStringLength();
           if (end < json.length && json[(int) end] == '\t') {
@@ -97,10 +115,14 @@ public final class Floats {
     }
   }
 
-  private static void requireIntact(String entry, RowReader reader) {
+  private static void requireIntact(String entry, JsonPlaces places) {
     int colon = entry.indexOf(':');
     try {
-      Cell cell = reader.cell(URLDecoder.decode(entry.substring(0, colon), UTF_8));
+      Cell cell =
+          places.cellAt(
+              Stream.of(entry.substring(0, colon).split("/", -1))
+                  .map(step -> URLDecoder.decode(step, UTF_8))
+                  .toList());
       if (cell != null) {
         cell.requireIntact(Float.parseFloat(entry.substring(colon + 1)));
       }

@@ -293,7 +293,8 @@ public final class JsonRows {
         case VALUE_STRING ->
             cell.text(
                 parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
-        case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+        case VALUE_NUMBER_FLOAT -> fillFloat(cell, parser);
+        case VALUE_NUMBER_INT ->
             cell.numeral(
                 parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
         case VALUE_TRUE -> cell.bool(true);
@@ -304,6 +305,20 @@ public final class JsonRows {
     } catch (JacksonException e) {
       throw cell.refusal(malformed(e).getMessage());
     }
+  }
+
+  /** A parsed 1.5e1 spells itself 15, and would no longer show that it has been a double. */
+  private static void fillFloat(Cell cell, JsonParser parser) {
+    char[] text = parser.getStringCharacters();
+    int start = parser.getStringOffset();
+    int length = parser.getStringLength();
+    for (int at = start + length - 1; at > start; at--) {
+      if (text[at] < '0' || text[at] > '9') {
+        cell.numeral(text, start, length);
+        return;
+      }
+    }
+    cell.numeral((parser.getString() + ".0").toCharArray(), 0, length + 2);
   }
 
   private void noteUndeclared(String name) {

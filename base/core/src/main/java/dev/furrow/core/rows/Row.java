@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,10 @@ public final class Row {
     entity.set(key.bytes());
     entityHash = key.hash();
     return this;
+  }
+
+  public String entityText() {
+    return new String(entity.bytes, entity.offset, entity.length, StandardCharsets.UTF_8);
   }
 
   public Row time(long micros) {

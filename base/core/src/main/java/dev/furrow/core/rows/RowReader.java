@@ -60,6 +60,7 @@ public final class RowReader {
   private final int rowDepth;
   private final boolean isTimed;
   private final TimeReader times;
+  private final AssumedCenturies centuries = new AssumedCenturies();
   private final Row row;
   private final KeyReader key;
   private boolean mayLackKey;
@@ -335,6 +336,7 @@ public final class RowReader {
   }
 
   public void begin() {
+    centuries.begin();
     key.begin();
     row.clear().time(isTimed ? Times.NEVER : 0);
     deletedUpstream = false;
@@ -394,6 +396,9 @@ public final class RowReader {
     }
     if (mistakenTime != null && !(row.retraction && timeWasSpelt)) {
       throw RowChecks.inField(schema.timeColumn(), mistakenTime);
+    }
+    if (!centuries.isEmpty() && !isDeletion()) {
+      centuries.requireLikelyAt(isTimed ? row.eventTime : Times.wallClock());
     }
     if (mayHaveTooMuchText && !row.retraction) {
       RowChecks.requireTextsFit(textBytes());
@@ -461,7 +466,16 @@ public final class RowReader {
       case LONG, DECIMAL -> new Converter.Exact(field.type().scale(), target);
       case DOUBLE -> new Converter.Real(target);
       case BOOLEAN -> new Converter.Flag(target);
-      case TIMESTAMP -> strictTime(times, times::isMistakenValue, target);
+      case TIMESTAMP ->
+          strictTime(
+              times,
+              times::isMistakenValue,
+              target.andThen(
+                  micros -> {
+                    if (times.wasCenturyAssumed()) {
+                      centuries.note(field.name(), micros);
+                    }
+                  }));
     };
   }
 }

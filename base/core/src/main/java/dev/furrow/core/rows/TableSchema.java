@@ -3,11 +3,9 @@ package dev.furrow.core.rows;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -199,19 +197,6 @@ public record TableSchema(
 
   static List<String> stepsOf(String path) {
     return List.of(path.split("\\.", -1));
-  }
-
-  /** Columns are taken by name, so in a table that is still nested, a namesake might be. */
-  public void requireFlat(Collection<String> columns) {
-    for (String column : paths == null ? Set.<String>of() : paths.keySet()) {
-      String start = stepsTo(column).get(0);
-      if (columns.contains(start) && columns().noneMatch(start::equals)) {
-        throw RowChecks.inField(
-            column,
-            "a path is followed only in JSON, Avro and Protobuf; select %s as %s, and drop %s"
-                .formatted(String.join(".", stepsTo(column)), column, start));
-      }
-    }
   }
 
   /** The key's columns, the id, the time and the fields. */

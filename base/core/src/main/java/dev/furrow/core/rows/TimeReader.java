@@ -14,6 +14,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
@@ -38,6 +39,12 @@ final class TimeReader {
               + "(?:[T ](?<time>\\d\\d?:\\d\\d(?::\\d\\d(?:[.,]\\d{1,9})?)?)"
               + " ?(?<zone>Z|UTC|GMT|[-+]\\d\\d(?::?\\d\\d)?)?)?");
 
+  /** A bare offset counts only after a time of day, since a date may end in the same way. */
+  private static final Pattern SPELT_ZONE =
+      Pattern.compile(
+          "(?<![A-Z])(?<name>Z|(?:UTC|GMT)(?:[-+]\\d\\d?(?::?\\d\\d)?)?)(?![A-Z])"
+              + "|(?<=[:T])[\\d.,]+ ?(?<offset>[-+]\\d\\d(?::?\\d\\d)?)$");
+
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][-+]?\\d+)?");
   private static final int MAX_CHARS = 100;
 
@@ -55,6 +62,7 @@ final class TimeReader {
   /** How a time was given. */
   private enum Form {
     SPELT,
+    FORMATTED,
     COUNTED,
     TYPED
   }
@@ -64,7 +72,10 @@ final class TimeReader {
   private final TimeRules rules;
   private final @Nullable ZoneId zone;
   private final @Nullable DateTimeFormatter formatter;
+  private final boolean mayQuoteZone;
   private final int microsExponent;
+  private final boolean countsLocally;
+  private final boolean assumesCentury;
 
   /** The width of a format such as yyMMdd, whose times arrive as numbers too; otherwise 0. */
   private final int formatDigits;
@@ -86,6 +97,9 @@ final class TimeReader {
     } else {
       zone = rules.lacksZone() ? ZoneOffset.UTC : null;
     }
+    mayQuoteZone = format != null && format.replace("'T'", "").matches(".*['\\d].*");
+    countsLocally = rules.countsLocally();
+    assumesCentury = rules.assumesCentury();
   }
 
   /** Whether the time that was read last is no event's, but a count in the wrong unit. */
@@ -107,7 +121,11 @@ final class TimeReader {
   }
 
   boolean wasSpelt() {
-    return last == Form.SPELT;
+    return last == Form.SPELT || last == Form.FORMATTED;
+  }
+
+  boolean wasCenturyAssumed() {
+    return assumesCentury && last == Form.FORMATTED;
   }
 
   String describeMistaken(long micros) {
@@ -129,7 +147,10 @@ final class TimeReader {
     last = Form.SPELT;
     if (formatter == null) {
       long micros = Rfc3339.parse(text, offset, length);
-      if (micros == Rfc3339.OTHER_SPELLING && rules.unit() != null && microsExponent >= 0) {
+      if (micros == Rfc3339.OTHER_SPELLING
+          && rules.unit() != null
+          && microsExponent >= 0
+          && !countsLocally) {
         micros = Decimals.plain(text, offset, length, microsExponent);
         last = FIRST <= micros && micros <= LAST ? Form.COUNTED : last;
       }
@@ -173,7 +194,12 @@ final class TimeReader {
       throw Cell.bad(number, "is outside the years 1 to 9999 with time_unit " + rules.unit());
     }
     last = Form.COUNTED;
-    return micros.longValue();
+    if (!countsLocally) {
+      return micros.longValue();
+    }
+    LocalDateTime shown =
+        LocalDate.EPOCH.atStartOfDay().plus(micros.longValue(), ChronoUnit.MICROS);
+    return resolve(shown.toLocalDate(), shown.toLocalTime(), zone);
   }
 
   /** With a time_unit, the first two would be read as times in 1970. */
@@ -213,12 +239,13 @@ final class TimeReader {
       }
       throw Cell.bad(text, "is not a valid time in time_format " + rules.format());
     }
+    last = Form.FORMATTED;
     ZoneId offset = parsed.query(TemporalQueries.offset());
     ZoneId named = parsed.query(TemporalQueries.zoneId());
     LocalDate date = LocalDate.from(parsed);
     LocalTime time = parsed.query(TemporalQueries.localTime());
     if (offset != null || named == null) {
-      return resolve(date, time, offset != null ? offset : zone);
+      return resolve(date, time, offset != null ? offset : zoneOf(text));
     }
     String pattern = Objects.requireNonNull(rules.format());
     LocalDateTime local = time == null ? date.atStartOfDay() : date.atTime(time);
@@ -227,6 +254,21 @@ final class TimeReader {
         time,
         ZoneNames.meant(
             text, pattern, local, named, Objects.requireNonNullElse(zone, ZoneOffset.UTC)));
+  }
+
+  /** A format may have the zone as mere text, such as a quoted Z. */
+  private @Nullable ZoneId zoneOf(String text) {
+    if (mayQuoteZone) {
+      Matcher spelt = SPELT_ZONE.matcher(text.toUpperCase(Locale.ROOT));
+      if (spelt.find()) {
+        String id = spelt.group(spelt.group("name") != null ? "name" : "offset");
+        // Otherwise the digits are a field's, such as a year after a dash.
+        if (Objects.requireNonNull(rules.format()).toUpperCase(Locale.ROOT).contains(id)) {
+          return ZoneId.of(id);
+        }
+      }
+    }
+    return zone;
   }
 
   private long yearFirst(String text) {

@@ -1,12 +1,14 @@
 package dev.furrow.core.rows;
 
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -16,17 +18,21 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
+import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a table accepts as a time besides RFC 3339. Construction refuses rules that cannot work.
  *
  * @param zone {@code time_zone}: where a time without a zone is
- * @param unit {@code time_unit}: what a bare number counts since 1970; s, ms, us or ns
+ * @param unit {@code time_unit}: what a bare number counts since 1970; s, ms, us or ns. After
+ *     {@code local_} it counts what a clock in the zone shows, and otherwise UTC, which {@code
+ *     utc_} says outright
  * @param format {@code time_format}: a {@link DateTimeFormatter} pattern, in UTC where an old
- *     definition {@link #lacksZone}
+ *     definition {@link #lacksZone}. A two-digit year may have its first year behind it, in braces
  */
 public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable String format) {
   public static final TimeRules STRICT = new TimeRules(null, null, null);
@@ -36,7 +42,10 @@ public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable 
   /** As in POSIX, two-digit years run from 1969 to 2068. */
   private static final int FIRST_TWO_DIGIT_YEAR = 1969;
 
-  private static final Pattern QUOTED_OR_YEAR = Pattern.compile("'[^']*+'|y++|u++|Y++");
+  private static final Pattern QUOTED_OR_YEAR =
+      Pattern.compile("'[^']*+'|(?:y++|u++|Y++)(?:\\{(\\d{4})})?");
+
+  private static final Pattern UNIT_PREFIX = Pattern.compile("^(local|utc)_");
 
   /** These take any number of digits, so they would read 1/2/26 as in the year 26. */
   private static final Pattern LOOSE_YEAR = Pattern.compile("([yuY])(\\1\\1)?");
@@ -47,8 +56,9 @@ public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable 
     if (zone != null) {
       zoneId(zone);
     }
-    if (unit != null && !UNITS.contains(unit)) {
-      throw FurrowException.badInput("time_unit is s, ms, us or ns, not '" + unit + "'");
+    if (unit != null && !UNITS.contains(bare(unit))) {
+      throw FurrowException.badInput(
+          "time_unit is s, ms, us or ns, not '" + unit + "'; each may follow utc_ or local_");
     }
     if (format != null) {
       requireComplete(format);
@@ -66,6 +76,56 @@ public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable 
     } catch (DateTimeException spellsItsZone) {
       return false;
     }
+  }
+
+  /** The unit without its prefix. */
+  public @Nullable String bareUnit() {
+    return unit == null ? null : bare(unit);
+  }
+
+  private static String bare(String unit) {
+    return UNIT_PREFIX.matcher(unit).replaceFirst("");
+  }
+
+  public boolean countsLocally() {
+    return unit != null && unit.startsWith("local_");
+  }
+
+  /**
+   * What is left unsaid about numbers, or null. Debezium and pandas count a time without a zone as
+   * if it were in UTC, and no such number shows it.
+   */
+  public @Nullable String doubtAboutCounts() {
+    if (zone == null) {
+      return countsLocally() ? "the time unit " + unit + " needs a time zone" : null;
+    }
+    return unit != null && UNITS.contains(unit) && !zoneId(zone).normalized().equals(ZoneOffset.UTC)
+        ? "with the time zone %1$s, give the time unit as utc_%2$s if numbers are true instants, or as local_%2$s if they count local time as if it were UTC, as Debezium and pandas do with a time that has no zone"
+            .formatted(zone, unit)
+        : null;
+  }
+
+  /** The first level whose nodes can read these rules. */
+  public Level firstLevel() {
+    boolean declaresCentury =
+        format != null && twoDigitYears(format).anyMatch(year -> year.group(1) != null);
+    return declaresCentury || !Objects.equals(unit, bareUnit()) ? Level.V0_5 : Level.V0_2;
+  }
+
+  /** Whether a time in the format looks like a number. */
+  public boolean spellsNumbers() {
+    return format != null && formatter(format).format(SAMPLE).matches("\\d+(\\.\\d*)?");
+  }
+
+  boolean assumesCentury() {
+    return format != null && twoDigitYears(format).anyMatch(year -> year.group(1) == null);
+  }
+
+  private static Stream<MatchResult> twoDigitYears(String format) {
+    return QUOTED_OR_YEAR
+        .matcher(format)
+        .results()
+        .filter(part -> part.group().matches("(yy|uu)(\\{.*)?"));
   }
 
   /** Catches patterns such as YYYY-MM-DD, or hh without am and pm, which lose part of a time. */
@@ -101,7 +161,7 @@ public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable 
 
   /** The power of ten that turns a count of {@code unit} into microseconds. */
   static int microsExponent(String unit) {
-    return 6 - 3 * UNITS.indexOf(unit);
+    return 6 - 3 * UNITS.indexOf(bare(unit));
   }
 
   static ZoneId zoneId(String zone) {
@@ -128,12 +188,11 @@ public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable 
       DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
       String pattern = withWholeYears(format);
       int copied = 0;
-      for (Matcher part = QUOTED_OR_YEAR.matcher(pattern); part.find(); ) {
-        if (part.group().equals("yy") || part.group().equals("uu")) {
-          builder.appendPattern(pattern.substring(copied, part.start()));
-          builder.appendValueReduced(ChronoField.YEAR, 2, 2, FIRST_TWO_DIGIT_YEAR);
-          copied = part.end();
-        }
+      for (MatchResult year : twoDigitYears(pattern).toList()) {
+        int first = year.group(1) == null ? FIRST_TWO_DIGIT_YEAR : Integer.parseInt(year.group(1));
+        builder.appendPattern(pattern.substring(copied, year.start()));
+        builder.appendValueReduced(ChronoField.YEAR, 2, 2, first);
+        copied = year.end();
       }
       // Strict, so that 31 February is refused and not moved; strict yyyy needs an era.
       return builder

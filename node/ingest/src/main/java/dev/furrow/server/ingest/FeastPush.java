@@ -9,7 +9,9 @@ import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.ViewId;
+import dev.furrow.core.rows.FlatColumns;
 import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
 import dev.furrow.server.http.ColumnBodies;
@@ -18,6 +20,7 @@ import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.timeline.Timeline;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,6 +60,21 @@ public final class FeastPush implements RouteGroup {
     }
   }
 
+  /** The frame with each of the table's columns under its name. */
+  private static Map<String, List<JsonNode>> byName(
+      TableSchema table, Map<String, List<JsonNode>> df) {
+    ColumnBodies.length(df);
+    FlatColumns flat =
+        new FlatColumns(table, df::containsKey)
+            .requireNoNamesake(
+                name -> df.getOrDefault(name, List.of()).stream().anyMatch(JsonNode::isObject));
+    List<String> moved = table.columns().filter(name -> !flat.nameOf(name).equals(name)).toList();
+    Map<String, List<JsonNode>> columns = new LinkedHashMap<>(df);
+    moved.forEach(name -> columns.remove(flat.nameOf(name)));
+    moved.forEach(name -> columns.put(name, df.get(flat.nameOf(name))));
+    return columns;
+  }
+
   private Object push(Request request, boolean fromFeastsClient) {
     Push push = largeBodies.parse(request, Push.class);
     if (push.to() != null && !SERVED_DESTINATIONS.contains(push.to())) {
@@ -70,7 +88,9 @@ public final class FeastPush implements RouteGroup {
             ? named
             : catalog.table(ViewId.orFirstVersion(name));
     RowBodies.requireWriter(request, table);
-    FeastTimes times = FeastTimes.of(table.schema(), required(push.df(), "df"), fromFeastsClient);
+    FeastTimes times =
+        FeastTimes.of(
+            table.schema(), byName(table.schema(), required(push.df(), "df")), fromFeastsClient);
     Map<String, List<JsonNode>> columns = times.columns();
     RowReader reader = new RowReader(times.schema().withPaths(Map.of()));
     return ingest.write(

@@ -5,11 +5,12 @@ import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.core.rows.TimeRules;
-import dev.furrow.server.http.ColumnBodies;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.NullNode;
 
@@ -28,25 +29,41 @@ record FeastTimes(TableSchema schema, Map<String, List<JsonNode>> columns) {
    */
   static FeastTimes of(
       TableSchema table, Map<String, List<JsonNode>> df, boolean fromFeastsClient) {
-    ColumnBodies.length(df);
+    TimeRules own = table.timeRules();
     String time = df.containsKey(table.timeColumn()) ? table.timeColumn() : TIME_COLUMN;
     // Whoever counts the event time is not Feast, and counts as the table says.
-    String unit = hasCounts(df.getOrDefault(time, List.of())) ? table.timeRules().unit() : SECONDS;
-    String declared = table.timeRules().unit();
+    boolean countsTime = hasCounts(df.getOrDefault(time, List.of()));
+    String unit = countsTime ? own.bareUnit() : SECONDS;
+    if (countsTime) {
+      requireSameMeaning(time, own, unit);
+    }
     Map<String, List<JsonNode>> columns = new LinkedHashMap<>(df);
     for (Field field : table.fields()) {
       if (field.type().equals(FieldType.TIMESTAMP)
           && df.get(field.name()) instanceof List<JsonNode> given) {
         List<JsonNode> values = given.stream().map(FeastTimes::withItsNull).toList();
-        if (!fromFeastsClient && declared != null && !declared.equals(unit) && hasCounts(values)) {
-          throw FurrowException.badInput(
-              "field '%s': Feast counts a timestamp in seconds, and this table in %s; send it as RFC 3339 text"
-                  .formatted(field.name(), declared));
+        // That client sends every timestamp as a number, so a text is its caller's own.
+        if (hasCounts(
+            fromFeastsClient ? values.stream().filter(JsonNode::isString).toList() : values)) {
+          requireSameMeaning(field.name(), own, unit);
         }
         columns.put(field.name(), values);
       }
     }
     return new FeastTimes(table.withTime(time, new TimeRules("UTC", unit, null)), columns);
+  }
+
+  /**
+   * Refuses digits, which a push counts in that unit in UTC, if a post would read them otherwise.
+   */
+  private static void requireSameMeaning(String column, TimeRules own, @Nullable String unit) {
+    boolean hasOtherUnit =
+        own.unit() != null && (own.countsLocally() || !Objects.equals(own.bareUnit(), unit));
+    if (own.spellsNumbers() || hasOtherUnit) {
+      throw FurrowException.badInput(
+          "field '%s': Feast counts a timestamp in seconds, and this table in %s; send it as RFC 3339 text"
+              .formatted(column, own.spellsNumbers() ? own.format() : own.unit()));
+    }
   }
 
   private static boolean hasCounts(List<JsonNode> values) {

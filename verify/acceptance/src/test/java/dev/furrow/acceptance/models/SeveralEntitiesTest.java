@@ -533,6 +533,7 @@ class SeveralEntitiesTest {
           {ref: "card@v1:sum", via: "mixed@v1:all"}          | a feature of one entity
           {ref: "card@v1:sum", categories: [a]}              | `categories` is for a string
           {ref: "shop@v1:kind", categories: [a, a]}          | appears twice
+          {ref: "shop@v1:kind", categories: ["1.0", 7995.0]} | write 7995 for that number
           {ref: "card@v1:sum", ago: -1d}                     | is not a duration
           """)
   void anEntryThatCannotBeReadIsNotRegistered(String entry, String message) {

@@ -1,0 +1,103 @@
+package dev.furrow.core.rows;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Where input without nesting has the columns that have a path: under the whole path, as flattened
+ * records do, or else under their names.
+ */
+public final class FlatColumns {
+  private static final List<String> OTHER_SEPARATORS = List.of("_", "__", "/");
+
+  private final Map<String, String> paths;
+  private final Set<String> declared;
+  private final Predicate<String> isGiven;
+  private final Map<String, String> atPaths = new HashMap<>();
+
+  public FlatColumns(TableSchema table, Predicate<String> isGiven) {
+    this.isGiven = isGiven;
+    paths = Objects.requireNonNullElse(table.paths(), Map.of());
+    declared = paths.isEmpty() ? Set.of() : table.columns().collect(Collectors.toSet());
+    // A path may also be another column's name. That has the first claim, until it is found
+    // elsewhere.
+    for (int found = -1; found < atPaths.size(); ) {
+      found = atPaths.size();
+      paths.forEach(
+          (column, path) -> {
+            if (isGiven.test(path) && (!declared.contains(path) || atPaths.containsKey(path))) {
+              atPaths.put(column, path);
+            }
+          });
+    }
+  }
+
+  /** The name to look for. */
+  public String nameOf(String column) {
+    return atPaths.getOrDefault(column, column);
+  }
+
+  /**
+   * Refuses input that has a column only under its name, and yet has the records' own shape, in
+   * which that name may mean anything.
+   *
+   * @param isNested whether the input has a column of that name that may hold objects
+   */
+  public FlatColumns requireNoNamesake(Predicate<String> isNested) {
+    List<String> flattened =
+        atPaths.keySet().stream().filter(isGiven.negate()).map(this::nameOf).sorted().toList();
+    paths.forEach(
+        (column, path) -> {
+          if (!atPaths.containsKey(column) && !column.equals(path)) {
+            List<String> steps = TableSchema.stepsOf(path);
+            requireFlat(column, steps, isNested);
+            if (isGiven.test(column)) {
+              requireNoRival(column, steps, flattened);
+            }
+          }
+        });
+    return this;
+  }
+
+  private void requireFlat(String column, List<String> steps, Predicate<String> isNested) {
+    IntStream.range(1, steps.size())
+        .mapToObj(length -> String.join(".", steps.subList(0, length)))
+        .filter(way -> !declared.contains(way) && isNested.test(way))
+        // Flattening leaves such a column beside its members, for the rows in which it is null.
+        .filter(
+            way ->
+                isGiven.test(column)
+                    || atPaths.values().stream().noneMatch(path -> path.startsWith(way + ".")))
+        .findFirst()
+        .ifPresent(
+            way -> {
+              throw RowChecks.inField(
+                  column,
+                  "a path is followed only in JSON, Avro and Protobuf; select %s as %s, and drop %s"
+                      .formatted(String.join(".", steps), column, way));
+            });
+  }
+
+  private void requireNoRival(String column, List<String> steps, List<String> flattened) {
+    Stream<String> joined =
+        OTHER_SEPARATORS.stream()
+            .map(separator -> String.join(separator, steps))
+            .filter(name -> !declared.contains(name) && isGiven.test(name));
+    Stream.concat(joined, flattened.stream())
+        .findFirst()
+        .ifPresent(
+            sign -> {
+              throw RowChecks.inField(
+                  column,
+                  "beside %s, the column %s may not be the one at its path; rename the right one to %s"
+                      .formatted(sign, column, String.join(".", steps)));
+            });
+  }
+}

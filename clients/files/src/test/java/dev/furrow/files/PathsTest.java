@@ -1,0 +1,71 @@
+package dev.furrow.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.core.rows.TableSchema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A field with a path follows the rules of any other, and is never taken from a namesake. */
+class PathsTest {
+  private static final TableSchema TABLE =
+      Samples.EVENTS.withPaths(Map.of("borrower_id", "who.id", "amount", "paid.amount"));
+  private static final String AT = "2026-03-14T09:30:00.000000Z";
+
+  @TempDir Path folder;
+
+  @Test
+  void aCodeForNullMatchesByValueAtAPath() throws IOException {
+    assertThat(json("all", "'paid': {'amount': '-999.00'}")).isEqualTo("null");
+    assertThat(json("all", "'paid': {'amount': 'NaN'}")).isEqualTo("null");
+  }
+
+  @Test
+  void aFolderGivesOnlyWhatTheFileLacksAtThePath() throws IOException {
+    assertThat(json("amount=5", "'paid': {'x': {}, 'amount': null}")).isEqualTo("null");
+    assertThat(json("amount=5", "'paid': null")).isEqualTo("null");
+    assertThat(json("amount=5", "'paid': {'x': {'amount': 1}}, 'amount': 9")).isEqualTo("5.00");
+  }
+
+  @Test
+  void flatColumnsAreFoundByTheirWholePathsOrElseByName() throws IOException {
+    assertThat(csv("Who.ID,amount,Paid.Amount", "7,9,100")).isEqualTo("100.00");
+    assertThat(csv("who.id,amount,paid,paid.amount", "7,9,,")).isEqualTo("null");
+    assertThat(csv("borrower_id,amount,paid.currency", "7,100,USD")).isEqualTo("100.00");
+    assertThat(csv("borrower_id,amount,paid", "7,100,yes")).isEqualTo("100.00");
+  }
+
+  @Test
+  void aColumnThatMayBeANamesakeIsRefused() {
+    assertThatThrownBy(() -> csv("who.id,amount", "7,9")).hasMessageContaining("to paid.amount");
+    assertThatThrownBy(() -> csv("borrower_id,amount,paid_amount", "7,9,100"))
+        .hasMessageContaining("to paid.amount");
+    assertThatThrownBy(() -> csv("borrower_id,amount,paid", "7,9,{'amount': 100}"))
+        .hasMessageContaining("select paid.amount");
+    assertThatThrownBy(() -> csv("borrower_id,amount,paid", "7,9,"))
+        .hasMessageContaining("select paid.amount");
+  }
+
+  private String json(String partition, String members) throws IOException {
+    String row = "{'who': {'id': 7}, 'event_id': 1, 'event_time': '%s', %s}".formatted(AT, members);
+    Path file = Files.createDirectories(folder.resolve(partition)).resolve("rows.jsonl");
+    return amountIn(Files.writeString(file, row.replace('\'', '"')));
+  }
+
+  private String csv(String header, String values) throws IOException {
+    String text = "event_id,event_time,%s\n1,%s,%s\n".formatted(header, AT, values);
+    return amountIn(Files.writeString(folder.resolve("rows.csv"), text));
+  }
+
+  private static String amountIn(Path file) {
+    return Samples.read(TABLE, file, new CsvOptions(null, null, Set.of("-999")))
+        .getFirst()
+        .replace("7 1 " + AT + " null ", "");
+  }
+}

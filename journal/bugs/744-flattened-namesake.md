@@ -1,0 +1,15 @@
+# A flattened column lost to its namesake
+
+**Found by.** A tester (a model).
+
+**Showed.** Records that `json_normalize` had flattened had `billing.amount` and an outer `amount`. The field whose path is the first got the second: 15,000 for 100.
+
+**Cause.** Flat input was read only by name, and only a path's first step was checked.
+
+**Fix.** `FlatColumns` serves CSV, Parquet, Spark and Feast's pushes, and `_paths` does the same in Python. A column that is named as the whole path wins. One of the
+field's name is refused beside a sign that the input has the records' own shape.
+
+**Tests.** `EveryWayInTest`, `PathsTest` and `test_every_way_in.py`.
+
+**Cost.** A file in which no record had `billing.amount`, and which has `billing.currency` and `amount`, is still read by name: it looks just like one whose column was
+renamed, as the manual asks.
