@@ -171,10 +171,20 @@ final class TableChanges {
           table.name(),
           "its times can't be read so during an upgrade; run `furrow upgrade finish` first");
     } else if (deliberation.since(Level.V0_5)
-        && rules.doubtAboutCounts() instanceof String doubt
-        && (before == null || !doubt.equals(before.schema().timeRules().doubtAboutCounts()))) {
+        && doubtAboutCounts(table) instanceof String doubt
+        && (before == null || !doubt.equals(doubtAboutCounts(before)))) {
       plan.invalid(table.name(), doubt);
     }
+  }
+
+  /** An Avro schema says itself which counts are of local time. */
+  private static @Nullable String doubtAboutCounts(Table table) {
+    TimeRules rules = table.schema().timeRules();
+    boolean isAvro =
+        table.stream() != null
+            && table.stream().kafka() != null
+            && table.stream().kafka().format() == KafkaSettings.Format.AVRO;
+    return isAvro && !rules.countsLocally() ? null : rules.doubtAboutCounts();
   }
 
   private void requireOwnPlaces(TableSchema schema) {

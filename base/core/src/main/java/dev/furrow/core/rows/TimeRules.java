@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.Period;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -138,7 +139,9 @@ public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable 
           time == null
               ? formatter.format(SAMPLE).equals(formatter.format(SAMPLE.with(LocalTime.MIN)))
               : time.getHour() == SAMPLE.getHour();
-      if (timeKept && LocalDate.from(parsed).equals(SAMPLE.toLocalDate())) {
+      // A two-digit year may be declared to lie in any century.
+      Period shift = Period.between(LocalDate.from(parsed), SAMPLE.toLocalDate());
+      if (timeKept && shift.withYears(shift.getYears() % 100).isZero()) {
         return;
       }
     } catch (DateTimeException e) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.NullNode;
@@ -22,6 +23,8 @@ record FeastTimes(TableSchema schema, Map<String, List<JsonNode>> columns) {
   private static final String TIME_COLUMN = "event_timestamp";
   private static final String SECONDS = "s";
   private static final Pattern COUNT = Pattern.compile("\\s*-?\\d+(\\.\\d*)?\\s*");
+  private static final Pattern FEASTS_SPELLING =
+      Pattern.compile(COUNT + "|\\s*(\\d{4}[-/]\\d\\d?[-/].*)?");
 
   /**
    * @param fromFeastsClient whether it came by the call that Feast's client makes, and not by the
@@ -31,6 +34,16 @@ record FeastTimes(TableSchema schema, Map<String, List<JsonNode>> columns) {
       TableSchema table, Map<String, List<JsonNode>> df, boolean fromFeastsClient) {
     TimeRules own = table.timeRules();
     String time = df.containsKey(table.timeColumn()) ? table.timeColumn() : TIME_COLUMN;
+    Stream<String> timestamps =
+        table.fields().stream()
+            .filter(field -> field.type().equals(FieldType.TIMESTAMP))
+            .map(Field::name);
+    if (own.format() != null
+        && Stream.concat(Stream.of(time), timestamps)
+            .flatMap(name -> df.getOrDefault(name, List.of()).stream())
+            .anyMatch(FeastTimes::isSpeltOtherwise)) {
+      return new FeastTimes(table.withTime(time, own), df);
+    }
     // Whoever counts the event time is not Feast, and counts as the table says.
     boolean countsTime = hasCounts(df.getOrDefault(time, List.of()));
     String unit = countsTime ? own.bareUnit() : SECONDS;
@@ -64,6 +77,11 @@ record FeastTimes(TableSchema schema, Map<String, List<JsonNode>> columns) {
           "field '%s': Feast counts a timestamp in seconds, and this table in %s; send it as RFC 3339 text"
               .formatted(column, own.spellsNumbers() ? own.format() : own.unit()));
     }
+  }
+
+  /** Whoever spells a time so is not Feast, and follows the table's rules. */
+  private static boolean isSpeltOtherwise(JsonNode value) {
+    return value.isString() && !FEASTS_SPELLING.matcher(value.asString()).matches();
   }
 
   private static boolean hasCounts(List<JsonNode> values) {
