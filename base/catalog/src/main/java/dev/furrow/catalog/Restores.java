@@ -1,5 +1,6 @@
 package dev.furrow.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
@@ -8,13 +9,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The restores in a cluster's history, oldest first. A backup can't show what followed it, so each
- * is in doubt from its entry until an administrator confirms it. Meanwhile every value is degraded
- * and no version is promoted, and the backup's tokens are refused. A confirmation is final, and
- * changes no earlier instant.
+ * The restores and recoveries in a cluster's history, oldest first. A backup can't show what
+ * followed it, so each is in doubt from its entry until an administrator confirms it. Meanwhile
+ * every value is degraded and no version is promoted, no topic is read, and the backup's tokens are
+ * refused. A confirmation is final, and changes no earlier instant.
+ *
+ * @param spared the one older token that works after a recovery, which comes with no new one
  */
-public record Restores(List<Restore> all) {
-  public static final Restores NONE = new Restores(List.of());
+public record Restores(
+    List<Restore> all, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String spared) {
+  public static final Restores NONE = new Restores(List.of(), null);
 
   /**
    * One restore from a backup.
@@ -25,7 +29,7 @@ public record Restores(List<Restore> all) {
       @Micros long backupAsOf, @Micros long restoredAt, @Micros long confirmedAt) {
     /** What may be lost, and the way on. */
     public String describe() {
-      return "the cluster was restored at %s from a backup as of %s, and lacks any later loads, patches, reverts, definitions, gate results, erasures, rollbacks and revocations (repeat them or give them up, and run `furrow confirm-restore --reason TEXT`)"
+      return "the cluster was restored at %s from a backup or disk as of %s, and lacks any later loads, patches, reverts, definitions, gate results, erasures, changes of `readers`, rollbacks and revocations (repeat them or give them up, and run `furrow confirm-restore --reason TEXT`)"
           .formatted(Times.format(restoredAt), Times.format(backupAsOf));
     }
   }
@@ -54,7 +58,7 @@ public record Restores(List<Restore> all) {
    * Whether a token came from a backup that is not confirmed, so that its revocation may be lost.
    */
   public boolean doubts(Token token) {
-    return doubts(token.createdAt());
+    return doubts(token.createdAt()) && !token.name().equals(spared);
   }
 
   /** The same for any right that was granted at this time. */
@@ -69,7 +73,15 @@ public record Restores(List<Restore> all) {
   }
 
   public Restores plus(Restore restore) {
-    return new Restores(Stream.concat(all.stream(), Stream.of(restore)).toList());
+    return new Restores(Stream.concat(all.stream(), Stream.of(restore)).toList(), null);
+  }
+
+  public Restores sparing(@Nullable String token) {
+    return new Restores(all, token);
+  }
+
+  public boolean awaitConfirmation() {
+    return doubts(Times.BEGINNING);
   }
 
   public Restores allConfirmed(long time) {
@@ -79,6 +91,7 @@ public record Restores(List<Restore> all) {
                 one ->
                     new Restore(
                         one.backupAsOf(), one.restoredAt(), Math.min(one.confirmedAt(), time)))
-            .toList());
+            .toList(),
+        null);
   }
 }

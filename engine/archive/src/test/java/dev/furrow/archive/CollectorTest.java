@@ -104,12 +104,14 @@ class CollectorTest {
 
   @Test
   void strayFilesAreLeftAlone() {
-    for (String stray : Set.of("files/.DS_Store", "files/notes/a", "condemned/.DS_Store")) {
+    Set<String> strays =
+        Set.of("files/.DS_Store", "files/notes/a", "condemned/.DS_Store", "condemned/notes");
+    for (String stray : strays) {
       objects.putIfAbsent(stray, BYTES);
     }
     Collector.collect(objects, 0, 0);
     Collector.collect(objects, 1, 0);
-    assertThat(objects.keys("files/")).hasSize(2);
+    assertThat(strays).allSatisfy(stray -> assertThat(objects.get(stray)).isEqualTo(BYTES));
   }
 
   @Test

@@ -53,6 +53,10 @@ record Assignment(
     if (stream == null || stream.kafka() == null || catalog.isRetired(table.name())) {
       return null;
     }
+    // The backlog may have been written for definitions that the operator has yet to repeat.
+    if (catalog.restores().awaitConfirmation()) {
+      return null;
+    }
     Partitions all = catalog.findPartitions(tableId);
     List<Integer> own = all == null ? List.of() : all.ownedBy(self.name());
     List<Integer> tried = all == null ? List.of() : all.triedBy(self.name());

@@ -225,7 +225,7 @@ final class Cursor implements AutoCloseable {
       clocks.event(record.partition(), row.eventTime(), record.timestamp(), now);
     }
     ShardFeed feed = feedOf(row.entityHash(), record);
-    if (feed == null) {
+    if (feed == null || context.destination().hasErased(row, record.timestamp(), now)) {
       return false;
     }
     Table table = context.assignment().table();

@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.tables.UnnamedFields;
+import dev.furrow.core.rows.Row;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,11 @@ interface Destination {
 
   /** Hears of a record outside its partition's range. It throws if no offset may pass that. */
   default void noteStray() {}
+
+  /** Whether a record's row is in the {@link ErasedBacklog}. */
+  default boolean hasErased(Row row, long stampMillis, long now) {
+    return false;
+  }
 
   /** Notes that so many new rows went to the feeds. */
   void count(int rows);

@@ -116,6 +116,11 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
 
   /** What the live nodes have to say about a table's topic. */
   public StreamReport report(Table table) {
+    if (timeline.catalog().restores().awaitConfirmation()) {
+      String problem =
+          "no topic is read until `furrow confirm-restore`; first apply any later definitions, and repeat any later erasures";
+      return new StreamReport(List.of(problem), List.of());
+    }
     Stream<CompletableFuture<StreamReport>> readers =
         ask(timeline.liveNodes(), REPORT, table.id()).stream()
             .map(answer -> answer.thenApply(body -> Json.read(body, StreamReport.class)));

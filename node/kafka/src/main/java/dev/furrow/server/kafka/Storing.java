@@ -6,6 +6,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.rows.Row;
 import dev.furrow.registry.Command;
 import dev.furrow.server.ingest.NamedFields;
 import dev.furrow.timeline.Timeline;
@@ -100,6 +101,11 @@ final class Storing implements Destination {
   public void noteStray() {
     Futures.await(timeline.submit(Actor.CLUSTER, null, new Command.ReportMisKeying(table.id())));
     throw new StrayException();
+  }
+
+  @Override
+  public boolean hasErased(Row row, long stampMillis, long now) {
+    return ErasedBacklog.has(row, stampMillis, timeline.catalog(), table.id(), now);
   }
 
   @Override

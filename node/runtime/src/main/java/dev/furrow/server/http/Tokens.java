@@ -107,7 +107,10 @@ public final class Tokens {
     requireSurelyBefore(catalog.expiryOf(hash), catalog);
     if (catalog.isSuspended(hash)) {
       throw actor.forbidden(
-          "may have been revoked after the backup that this cluster was restored from, so it is refused until `furrow confirm-restore`; use the administrator's token that came with the restore, or one created since");
+          "may have been revoked after the backup or disk that this cluster was restored from, so it is refused until `furrow confirm-restore`; use the administrator's token %s, or one created since"
+              .formatted(
+                  Objects.requireNonNullElse(
+                      catalog.restores().spared(), "that came with the restore")));
     }
     return actor;
   }
