@@ -167,6 +167,7 @@ final class RestoreRules {
             new Change.PutGap(new Gap(id++, table.id(), key, cause, List.of(first), Times.NEVER)));
       }
     }
+    RecoveryDoubt.record(deliberation, command);
     deliberation.audit("recover_registry", cluster.id(), detail, command.reason());
     return deliberation.done();
   }

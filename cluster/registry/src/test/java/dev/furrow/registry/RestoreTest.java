@@ -10,6 +10,7 @@ import dev.furrow.catalog.Changes;
 import dev.furrow.catalog.Restores;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.tables.Gap;
@@ -21,9 +22,13 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RestoreTest {
   private static final Command.CreateCluster CREATE =
@@ -78,6 +83,27 @@ class RestoreTest {
         .allSatisfy(gap -> assertThat(gap.latest().accepted()).isEqualTo(gap.latest().range()));
   }
 
+  @ParameterizedTest
+  @CsvSource({"burned,admin,ops", "'burned; token: ops.',ops,admin", "'token: leaver',admin,ops"})
+  void afterARecoveryOneTokenWorksUntilItIsConfirmed(String word, String works, String waits) {
+    for (var holder : Map.of("ops", Role.ADMINISTRATOR, "leaver", Role.READER).entrySet()) {
+      String name = holder.getKey();
+      origin.run(
+          new Command.CreateToken(name, "cards", List.of(holder.getValue()), Token.hashOf(name)));
+    }
+    Predicate<String> isRefused =
+        name -> origin.catalog().isSuspended(origin.catalog().findToken(name).hash());
+
+    origin.internal(new Command.RecoverRegistry(origin.now(), word));
+
+    assertThat(Stream.of(works, waits, "leaver").filter(isRefused))
+        .containsExactly(waits, "leaver");
+    assertThat(origin.catalog().restores().problemAt(origin.now()))
+        .contains("erasures", "confirm-restore");
+    origin.run(new Command.ConfirmRestore("all is repeated"));
+    assertThat(List.of(works, waits, "leaver")).noneMatch(isRefused);
+  }
+
   @Test
   void noLoadTakesTheIdOfOneThatARecoveryLost() {
     long lost = Harness.lending().begin("events", LoadState.Kind.PATCH, 0, 1);
@@ -107,6 +133,7 @@ class RestoreTest {
     origin.load("bureau@v1", LoadState.Kind.LOAD, Harness.daysAgo(60), Harness.START);
     int kept = origin.promoteNew("bureau@v1:score");
     origin.internal(new Command.RecoverRegistry(origin.now(), "two disks burned"));
+    origin.run(new Command.ConfirmRestore("nothing followed"));
 
     int next = origin.promoteNew("bureau@v1:score");
 

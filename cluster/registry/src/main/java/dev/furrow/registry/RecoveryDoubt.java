@@ -1,0 +1,45 @@
+package dev.furrow.registry;
+
+import dev.furrow.catalog.Change;
+import dev.furrow.catalog.Restores;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Token;
+import dev.furrow.core.Level;
+import dev.furrow.core.Times;
+import java.util.Comparator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A last disk can no more show what followed it than a backup can, so it is confirmed likewise. */
+final class RecoveryDoubt {
+  private static final Pattern NAMED = Pattern.compile("\\btoken: *([\\w@.-]*\\w)");
+
+  private RecoveryDoubt() {}
+
+  static void record(Deliberation deliberation, Command.RecoverRegistry command) {
+    if (!deliberation.since(Level.V0_5)) {
+      return;
+    }
+    Restores restores = deliberation.catalog.restores();
+    Matcher word = NAMED.matcher(command.reason());
+    String named = word.find() ? word.group(1) : "";
+    // Somebody must be able to confirm: whoever the operator names, or else `init`'s administrator.
+    Comparator<Token> fitness =
+        Comparator.comparing((Token token) -> token.name().equals(named))
+            .thenComparing(token -> !restores.doubts(token))
+            .thenComparing(token -> !token.expires())
+            .thenComparingLong(
+                token ->
+                    token.createdBy().equals(Actor.CLUSTER.name())
+                        ? token.createdAt()
+                        : -token.createdAt());
+    String spared =
+        deliberation.catalog.tokens().stream()
+            .filter(token -> token.worksAt(deliberation.time) && token.actor().administrator())
+            .max(fitness)
+            .map(Token::name)
+            .orElse(null);
+    var doubt = new Restores.Restore(command.after(), deliberation.time, Times.NEVER);
+    deliberation.change(new Change.PutRestores(restores.plus(doubt).sparing(spared)));
+  }
+}
