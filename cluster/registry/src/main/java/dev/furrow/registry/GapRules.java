@@ -34,8 +34,11 @@ final class GapRules {
     if (stream == null) {
       throw FurrowException.badInput(table.name() + " has no stream to have a gap in");
     }
-    // The stream never claimed to have anything earlier.
-    long from = Math.max(command.range().from(), Math.max(stream.completeFrom(), table.origin()));
+    // The stream never claimed to have anything earlier, but a deletion may be meant for such a
+    // row.
+    boolean reachesBack = command.key().startsWith(Gap.UNTRACED) && deliberation.since(Level.V0_5);
+    long oldest = reachesBack ? table.origin() : Math.max(stream.completeFrom(), table.origin());
+    long from = Math.max(command.range().from(), oldest);
     long to = command.range().to();
     long lostAfter = Math.min(command.lostAfter(), deliberation.time - 1);
     Gap known = deliberation.catalog.history(table.id()).findGap(command.key());

@@ -83,7 +83,11 @@ enum GapEffect {
       if (losses.refused().touches(first, last)) {
         return NOT_AVAILABLE;
       }
-      return inDoubt || losses.all().touches(first, last) ? DEGRADED : NONE;
+      return inDoubt
+              || losses.lasting().touches(first, last)
+              || losses.all().touches(Math.max(first, time), last)
+          ? DEGRADED
+          : NONE;
     }
 
     private boolean anyLacksField(

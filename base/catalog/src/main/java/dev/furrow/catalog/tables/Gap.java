@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 public record Gap(
     long id, int tableId, String key, Cause cause, List<Version> versions, @Micros long closedAt) {
 
-  /** How the key of a gap for rejects whose entity can't be read starts. */
+  /** How the key starts of a gap that marks every entity because of a few that are unknown. */
   public static final String UNTRACED = "untraced ";
+
+  /** The same where a view has each row's last version, and lacks only those before it. */
+  public static final String THINNED = UNTRACED + "thinned ";
 
   /** The key of a table's one gap of cause {@link Cause#UPGRADE}. */
   public static final String UPGRADE_KEY = "upgrade";

@@ -10,9 +10,10 @@ import java.util.function.Function;
  *
  * @param refused the event times that no answer may depend on
  * @param all those, and the ones that are accepted, which make an answer degraded
+ * @param lasting those of all whose rows may still give a view's values at later times
  */
-public record Losses(Coverage refused, Coverage all) {
-  public static final Losses NONE = new Losses(Coverage.NONE, Coverage.NONE);
+public record Losses(Coverage refused, Coverage all, Coverage lasting) {
+  public static final Losses NONE = new Losses(Coverage.NONE, Coverage.NONE, Coverage.NONE);
 
   /**
    * @param filled the event times in which loads make up for a gap
@@ -24,6 +25,7 @@ public record Losses(Coverage refused, Coverage all) {
       List<Gap> gaps, Function<Gap, Coverage> filled, TimeRange span, long asOf, long knownAt) {
     Coverage refused = Coverage.NONE;
     Coverage all = Coverage.NONE;
+    Coverage lasting = Coverage.NONE;
     for (Gap gap : gaps) {
       Gap.Version version = gap.at(knownAt);
       if (version != null && version.lostAfter() < asOf && asOf < gap.closedAt()) {
@@ -34,11 +36,12 @@ public record Losses(Coverage refused, Coverage all) {
         }
         Coverage missing = filled.apply(gap).lacking(range);
         all = all.plus(missing);
+        lasting = gap.key().startsWith(Gap.THINNED) ? lasting : lasting.plus(missing);
         TimeRange ahead = new TimeRange(version.range().to(), Times.NEVER);
         refused = refused.plus(missing.minus(version.accepted()).minus(ahead));
       }
     }
-    return all.isEmpty() ? NONE : new Losses(refused, all);
+    return all.isEmpty() ? NONE : new Losses(refused, all, lasting);
   }
 
   public boolean isEmpty() {

@@ -3,12 +3,25 @@ package dev.furrow.catalog.tables;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 
-/** How late a row may be dated that was lost, rejected or erased unseen. */
+/** How a row may be dated that was lost, rejected or erased unseen. */
 public final class LostTimes {
   /** Keeps an end within the years that can be written, whatever {@code max_future} is. */
   private static final long FURTHEST_AHEAD = 1_000 * 365 * Times.DAY;
 
+  private static final long YEAR_ONE = Times.parse("0001-01-01T00:00:00Z");
+
   private LostTimes() {}
+
+  /**
+   * The first event time of a row that a missed deletion may be meant for. A load of later times
+   * does not take that row away, so it must not fill the gap.
+   */
+  public static long firstDeletable(TableHistory history, long now) {
+    Table table = history.table();
+    return table.kind() == Table.Kind.STORED_VIEW
+        ? YEAR_ONE
+        : Math.max(Math.max(YEAR_ONE, table.origin()), history.start(now));
+  }
 
   /** The last event time of a row that was sent to a table by a time. */
   public static long lastDated(Table table, long sentBy) {

@@ -84,6 +84,7 @@ class JsonRowsTest {
   @Test
   void soIsOneOfEntityZeroWhateverItsFieldsUnlessDeletionsAreWhole() {
     String bare = event(",\"__deleted\":true").replace("\"borrower\":7", "\"borrower\":0");
+    assertThat(read(bare).isRetraction(0)).isTrue();
     JsonRows trusting = new JsonRows(new RowReader(EVENTS.withWholeDeletions(true)));
     assertThat(trusting.readAll(bare.getBytes(UTF_8)).isRetraction(0)).isTrue();
     assertThatThrownBy(() -> read(bare.replace("}", ",\"type\":\"pending\"}")))

@@ -153,7 +153,7 @@ final class Outcome {
       liftAll(key.shortHash(), time, false);
     }
     if (!Stamp.isShortKey(key.hash())) {
-      liftAll(key.hash(), time, key.role() == Provenance.KeyRole.ROW);
+      liftAll(key.hash(), time, key.role().mayNameRow());
     }
   }
 

@@ -4,6 +4,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.store.Note;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
@@ -12,6 +13,7 @@ import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +65,47 @@ public final class ValueFinder {
       hasSoughtDeletions = true;
       isInDoubt = doubts.newestDoubted(table, entity, from, to, sight) != Times.BEGINNING;
     }
+    if (!isInDoubt && row != null && eventTime != Times.NEVER && table.has(Companion.DELETIONS)) {
+      isInDoubt =
+          mayBeDeletedAhead(
+              row.block().time(row.from()), table, entity, eventTime, sight, onLongWork);
+    }
     return row;
+  }
+
+  /**
+   * A deletion counts from its row's time. If that is still to come, the row's older versions are
+   * gone already.
+   */
+  private boolean mayBeDeletedAhead(
+      long served,
+      Table table,
+      EntityKey entity,
+      long eventTime,
+      Sight sight,
+      Runnable onLongWork) {
+    BiFunction<Companion, TimeRange, List<Note>> list =
+        (kind, times) ->
+            notes.find(
+                table,
+                List.of(table.companion(kind).parts()),
+                entity,
+                times,
+                sight.acceptedBy(),
+                onLongWork);
+    hasSoughtDeletions = true;
+    for (Note deletion :
+        list.apply(Companion.DELETIONS, new TimeRange(eventTime + 1, Times.NEVER))) {
+      Provenance record = deletion.provenance();
+      if (record.role().mayNameRow()
+          && record.writtenAt() <= eventTime
+          && deletion.acceptedAt() < deletion.time()
+          && list.apply(Companion.RECORDS, new TimeRange(served, served + 1)).stream()
+              .noneMatch(deletion::precedes)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether what {@link #findAmongKept} has just given could be other with all rows. */

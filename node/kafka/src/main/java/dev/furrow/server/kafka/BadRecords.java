@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.tables.Gap;
+import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
@@ -116,9 +117,7 @@ final class BadRecords {
             ? Gap.Cause.DELETION
             : Gap.Cause.REJECTS;
     long last =
-        cause == Gap.Cause.DELETION
-            ? now + Times.of(context.assignment().table().schema().maxFuture())
-            : now;
+        cause == Gap.Cause.DELETION ? LostTimes.lastDated(context.assignment().table(), now) : now;
     untraced.merge(cause, new Untraced(cause, from, last, isFlood), Untraced::plus);
   }
 

@@ -2,6 +2,7 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.tables.Gap;
+import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
@@ -68,20 +69,23 @@ final class LossRecorder {
                         times,
                         loss.watermark(),
                         detail)));
-    if (!loss.leavesLast() && mayHaveDeletions()) {
+    String prefix = loss.leavesLast() ? prefixOfThinning() : "";
+    if (!prefix.equals(Gap.THINNED) && mayHaveDeletions()) {
       long oldest =
-          RejectGap.oldestRow(timeline.catalog().history(assignment.table().id()), timeline.time());
+          LostTimes.firstDeletable(
+              timeline.catalog().history(assignment.table().id()), timeline.time());
       if (oldest < range.from()) {
         open.accept(Gap.UNTRACED + "older " + key, new TimeRange(oldest, range.from()));
       }
     }
-    open.accept(loss.leavesLast() ? prefixOfThinning() + key : key, range);
+    open.accept(prefix + key, range);
     recorded.put(new Subject(loss), new Recorded(loss.resumesAt(), loss.watermark(), range));
   }
 
   private boolean mayHaveDeletions() {
     Table table = assignment.table();
     return table.hasFixedEntity()
+        || assignment.kafka().keyedByRow() != null
         || (table.kind() == Table.Kind.STORED_VIEW && assignment.kafka().keyedByEntity());
   }
 
@@ -89,7 +93,7 @@ final class LossRecorder {
    * A key's last record need not be its latest by event time, unless it replaces all the others.
    */
   private String prefixOfThinning() {
-    return Gap.UNTRACED;
+    return Boolean.TRUE.equals(assignment.kafka().keyedByRow()) ? Gap.THINNED : Gap.UNTRACED;
   }
 
   /** Whether the stream never claimed those times, or another shard's feed found the same. */

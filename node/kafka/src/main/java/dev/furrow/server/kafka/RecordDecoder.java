@@ -193,9 +193,9 @@ final class RecordDecoder implements AutoCloseable {
     try {
       Row row = read(whole, value, now);
       requireFixedEntity(whole.reader());
-      if (!named().isEmpty()) {
-        whole.reader().requireRealEntity();
-      }
+      // Even if it names no field, since they may all have been renamed.
+      whole.reader().requireRealEntity();
+
       return row;
     } catch (FurrowException e) {
       if (e.code() != ErrorCode.BAD_INPUT) {

@@ -2,7 +2,7 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.tables.Gap;
-import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * through the quarantine meets all that gap's rejects, and any later one gets a new gap.
  */
 final class RejectGap {
-  private static final long YEAR_ONE = Times.parse("0001-01-01T00:00:00Z");
+
   private static final long LEAST_STEP = 10 * Times.SECOND;
 
   /** A reject that comes this long after a gap's end gets a gap of its own. */
@@ -75,7 +75,7 @@ final class RejectGap {
 
   private @Nullable Gap grow(Untraced rejects) {
     TableHistory history = timeline.catalog().history(tableId);
-    long from = Math.max(rejects.from(), oldestRow(history, timeline.time()));
+    long from = Math.max(rejects.from(), LostTimes.firstDeletable(history, timeline.time()));
     long completeFrom = Objects.requireNonNull(history.table().stream()).completeFrom();
     if (!timeline.catalog().cluster().level().isAtLeast(Level.V0_5)) {
       from = Math.max(from, completeFrom);
@@ -104,18 +104,6 @@ final class RejectGap {
         Actor.CLUSTER,
         new Command.OpenGap(tableId, key, rejects.cause(), range, timeline.time(), detail));
     return timeline.currentCatalog().history(tableId).findGap(key);
-  }
-
-  /**
-   * The earliest time of a row that a missed deletion may be meant for. A load of later times does
-   * not take that row away, so it must not fill the gap.
-   */
-  static long oldestRow(TableHistory history, long now) {
-    Table table = history.table();
-    long completeFrom = Objects.requireNonNull(table.stream()).completeFrom();
-    return table.kind() == Table.Kind.STORED_VIEW
-        ? YEAR_ONE
-        : Math.max(table.origin(), Math.min(completeFrom, history.start(now)));
   }
 
   /** Release 0.3.0 left a flood's gap without an end, for its reader to give it one. */

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
@@ -56,7 +57,7 @@ final class RejectTracer {
     Row timed = read(Scope.PLACE, value);
     Row whole = timed == null ? null : read(Scope.IDENTITY, value);
     boolean isTimely = timed != null && isValid(timed.eventTime(), readAt);
-    long latest = readAt + Times.of(table.schema().maxFuture());
+    long latest = LostTimes.lastDated(table, readAt);
     long earliest = Times.BEGINNING;
     Provenance record =
         Provenances.judge(

@@ -145,7 +145,14 @@ record Debezium(
         : List.of("limits@v1:amount");
   }
 
-  String definition(long completeFrom, boolean isMended) {
+  Debezium undeclared() {
+    return new Debezium(shape, form, key, logsWholeRows, hasNullableEntity, false);
+  }
+
+  String definition(boolean isMended) {
+    // A view serves rows from before that time too.
+    long completeFrom =
+        OneShardNode.START - (shape == Shape.SOURCE ? 90 * Times.DAY : 4 * Times.HOUR);
     List<String> kafka =
         new ArrayList<>(List.of("brokers: \"localhost:1\"", "topic: " + ModelTopic.NAME));
     List<String> table =

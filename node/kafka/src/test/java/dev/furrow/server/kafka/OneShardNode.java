@@ -167,7 +167,8 @@ final class OneShardNode implements AutoCloseable {
 
   void upgrade() {
     level = Level.NEWEST;
-    pass(1);
+    submit(now(), new Command.ReportLevels(Map.of("a", level.number())));
+    submit(now(), new Command.RaiseLevel(level.number())).result(Result.class);
     restartReader();
   }
 

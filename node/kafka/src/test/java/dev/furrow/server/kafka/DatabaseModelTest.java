@@ -1,0 +1,369 @@
+package dev.furrow.server.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.Level;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.features.Status;
+import dev.furrow.features.Values;
+import dev.furrow.server.kafka.Debezium.Flaw;
+import dev.furrow.server.kafka.Debezium.Shape;
+import dev.furrow.server.kafka.Debezium.Tuple;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Each value equals that of the database whose changes feed its table, or is marked. None is marked
+ * if nothing was lost and the set-up is the guide's. To run other seeds, set {@code
+ * FURROW_SEEDS=FIRST-LAST}.
+ */
+class DatabaseModelTest {
+  private static final int BORROWERS = 4;
+  private static final int IDS = 7;
+  private static final int HOURS = 12;
+
+  private enum Mishap {
+    GROWS,
+    COMPACTS,
+    EXPIRES,
+    REPEATS,
+    SPOILS,
+    HURRIES,
+    /** Each record has its row's time as its timestamp. */
+    BACKDATES,
+    DATES_AHEAD,
+    /** The first rows are read under the rules of the release before. */
+    UPGRADES
+  }
+
+  private enum Reading {
+    LIVE,
+    LAGGING,
+    BACKLOG
+  }
+
+  @Test
+  void eachValueIsTheDatabasesOrIsMarked(@TempDir Path folder) {
+    String[] seeds = System.getenv().getOrDefault("FURROW_SEEDS", "1-400").split("-", -1);
+    List<String> failures = new ArrayList<>();
+    String shortest = "";
+    int unmarkable = 0;
+    for (int seed = Integer.parseInt(seeds[0]); seed <= Integer.parseInt(seeds[1]); seed++) {
+      Story story = new Story(folder.resolve("" + seed), seed);
+      try (story) {
+        story.play();
+        unmarkable += story.mayMark() ? 0 : 1;
+      } catch (AssertionError e) {
+        failures.add(
+            "seed %d, %s: %s"
+                .formatted(seed, story, e.getMessage().strip().lines().findFirst().orElse("")));
+        String told = failures.getLast() + "\n" + String.join("\n", story.diary);
+        shortest = shortest.isEmpty() || told.length() < shortest.length() ? told : shortest;
+      }
+    }
+    assertThat(failures)
+        .withFailMessage(
+            "%d failed. The shortest is %s%n%s",
+            failures.size(), shortest, String.join("\n", failures))
+        .isEmpty();
+    assertThat(unmarkable).as("stories that must end with no mark").isPositive();
+  }
+
+  /** One database, its connector and topic, and what befalls them. */
+  private static final class Story implements AutoCloseable {
+    private record Change(@Nullable Tuple before, @Nullable Tuple after) {}
+
+    private record Question(long borrower, long eventTime, long asOf) {}
+
+    private record Answer(List<Long> values, boolean isMarked) {}
+
+    final List<String> diary = new ArrayList<>();
+    private final Random random;
+    private final Debezium connector;
+    private final Reading reading;
+    private final Flaw spoiler;
+    private final Set<Mishap> mishaps = EnumSet.noneOf(Mishap.class);
+    private final Map<Long, Tuple> database = new TreeMap<>();
+    private final List<Change> changes = new ArrayList<>();
+    private final Map<Question, Answer> answers = new LinkedHashMap<>();
+    private final ModelTopic topic = new ModelTopic();
+    private final OneShardNode node;
+    private boolean isMended;
+
+    Story(Path folder, int seed) {
+      random = new Random(new SplittableRandom(seed).nextLong());
+      connector = Debezium.any(random);
+      reading = Debezium.oneOf(Reading.values(), random);
+      spoiler = Debezium.oneOf(Flaw.values(), random);
+      for (Mishap mishap : Mishap.values()) {
+        if (random.nextInt(mishap == Mishap.GROWS || mishap == Mishap.SPOILS ? 2 : 6) == 0) {
+          mishaps.add(mishap);
+        }
+      }
+      node =
+          new OneShardNode(
+              folder,
+              topic,
+              new Random(random.nextLong()),
+              mishaps.contains(Mishap.UPGRADES) ? Level.V0_4 : Level.NEWEST);
+    }
+
+    void play() {
+      if (mishaps.contains(Mishap.UPGRADES)) {
+        beginAtLevelFour();
+      }
+      define();
+      for (int steps = random.nextInt(3, 50); steps > 0; steps--) {
+        change();
+        if (random.nextInt(5) == 0) {
+          mishaps.stream().filter(_ -> random.nextBoolean()).forEach(this::suffer);
+        }
+        if (reading == Reading.LIVE || (reading == Reading.LAGGING && random.nextInt(9) == 0)) {
+          catchUpAndCheck();
+        } else if (reading == Reading.LAGGING && random.nextInt(4) == 0) {
+          node.read(1);
+        }
+        if (random.nextInt(10) == 0) {
+          node.restartReader();
+        }
+      }
+      catchUpAndCheck();
+      if (random.nextInt(10) == 0) {
+        node.flush();
+      }
+      isMended = true;
+      define();
+      diary.add("mended, and " + node.replay());
+      catchUpAndCheck();
+      node.pass(10 * Times.MINUTE);
+      catchUpAndCheck();
+      load(new TimeRange(anyTime(), node.now()));
+      catchUpAndCheck();
+      answers.forEach(
+          (question, answer) ->
+              assertThat(ask(question)).as("%s again", question).isEqualTo(answer));
+    }
+
+    private void define() {
+      node.define(connector.definition(isMended));
+    }
+
+    private void beginAtLevelFour() {
+      node.define(connector.undeclared().definition(false));
+      for (long id = 1; id < BORROWERS; id++) {
+        Tuple row = new Tuple(id, id, anyTime(), id);
+        database.put(id, row);
+        changes.add(new Change(null, row));
+        send(changes.getLast(), Flaw.NONE);
+      }
+      catchUpAndCheck();
+      node.upgrade();
+      node.pass(3 * Times.SECOND);
+    }
+
+    private void load(TimeRange range) {
+      diary.add("loaded " + range);
+      node.load(
+          range,
+          database.values().stream()
+              .filter(row -> row.borrower() != null && range.contains(row.time()))
+              .map(row -> Debezium.json(row, Flaw.NONE))
+              .collect(Collectors.joining("\n")));
+    }
+
+    private void change() {
+      boolean hasOneRowEach = connector.shape() == Shape.VIEW_OF_ONE_ROW_EACH;
+      long id = random.nextInt(hasOneRowEach ? BORROWERS : IDS);
+      Tuple before = database.remove(id);
+      Tuple after = null;
+      if (before == null || random.nextInt(3) > 0) {
+        Long borrower;
+        if (before != null) {
+          borrower = before.borrower();
+        } else if (connector.hasNullableEntity() && random.nextInt(4) == 0) {
+          borrower = null;
+        } else {
+          borrower = hasOneRowEach ? id : random.nextInt(BORROWERS);
+        }
+        long time =
+            before != null && (connector.keepsTimes() || random.nextBoolean())
+                ? before.time()
+                : freeTime(borrower);
+        after = new Tuple(id, borrower, time, 100 + changes.size());
+        database.put(id, after);
+      }
+      changes.add(new Change(before, after));
+      send(changes.getLast());
+    }
+
+    /** A view has one row for an entity and time. */
+    private long freeTime(@Nullable Long borrower) {
+      long time =
+          mishaps.contains(Mishap.DATES_AHEAD) && random.nextInt(4) == 0
+              ? node.now() + 20 * Times.SECOND
+              : anyTime();
+      return connector.shape() != Shape.SOURCE
+              && rowsOf(borrower).anyMatch(row -> row.time() == time)
+          ? freeTime(borrower)
+          : time;
+    }
+
+    private long anyTime() {
+      return OneShardNode.START - random.nextInt(1, HOURS) * Times.HOUR;
+    }
+
+    private Stream<Tuple> rowsOf(@Nullable Long borrower) {
+      return database.values().stream().filter(row -> Objects.equals(row.borrower(), borrower));
+    }
+
+    private void send(Change change) {
+      send(change, mishaps.contains(Mishap.SPOILS) && random.nextInt(4) == 0 ? spoiler : Flaw.NONE);
+    }
+
+    private void send(Change change, Flaw flaw) {
+      node.pass(mishaps.contains(Mishap.HURRIES) ? random.nextInt(1, 900) : 3 * Times.SECOND);
+      Tuple before = change.before() == null ? null : connector.logged(change.before());
+      Tuple row = requireNonNull(change.after() == null ? before : change.after());
+      String key = connector.keyOf(row);
+      long timestamp = mishaps.contains(Mishap.BACKDATES) ? row.time() : node.now();
+      if (connector.valueOf(before, change.after(), flaw, random) instanceof String value) {
+        topic.send(key, value, timestamp);
+        diary.add(key + " " + value);
+      }
+      if (change.after() == null) {
+        topic.send(key, null, timestamp);
+        diary.add(key + " tombstone");
+      }
+    }
+
+    private void suffer(Mishap mishap) {
+      diary.add(mishap.name());
+      switch (mishap) {
+        case GROWS -> {
+          topic.grow();
+          node.restartReader();
+        }
+        case COMPACTS -> topic.compact();
+        case EXPIRES -> topic.expire(random);
+        // A connector that restarts goes back to its last saved position.
+        case REPEATS ->
+            changes
+                .subList(Math.max(0, changes.size() - random.nextInt(6)), changes.size())
+                .forEach(this::send);
+        default -> {}
+      }
+    }
+
+    boolean mayMark() {
+      return !connector.isDocumented()
+          || mishaps.contains(Mishap.COMPACTS)
+          || mishaps.contains(Mishap.EXPIRES)
+          || (mishaps.contains(Mishap.SPOILS) && !isMended)
+          // Level 4 kept no record of a row without the flag, so a reject conflicts with it.
+          || (mishaps.containsAll(Set.of(Mishap.UPGRADES, Mishap.SPOILS))
+              && connector.shape() == Shape.SOURCE
+              && connector.form() == Debezium.Form.PARTLY_REWRITTEN)
+          // Clocks can't order two partitions' records that are a moment apart.
+          || ((mishaps.contains(Mishap.HURRIES) || mishaps.contains(Mishap.BACKDATES))
+              && (mishaps.contains(Mishap.GROWS) || connector.shape() == Shape.VIEW_OF_MANY_ROWS));
+    }
+
+    private void catchUpAndCheck() {
+      boolean isRead = false;
+      while (!isRead) {
+        isRead = node.read(random.nextInt(1, 4));
+      }
+      diary.add("read");
+      for (long borrower = 0; borrower < BORROWERS; borrower++) {
+        check(new Question(borrower, node.now(), node.now()));
+        // A view's earlier times have versions that the database has overwritten.
+        if (connector.shape() == Shape.SOURCE) {
+          check(new Question(borrower, anyTime() + Times.MINUTE, node.now()));
+        }
+      }
+    }
+
+    private void check(Question question) {
+      Answer answer = ask(question);
+      answers.put(question, answer);
+      boolean isAhead =
+          connector.shape() != Shape.SOURCE
+              && changes.stream()
+                  .anyMatch(
+                      change ->
+                          change.after() instanceof Tuple row
+                              && Objects.equals(row.borrower(), question.borrower())
+                              && row.time() > node.now());
+      if (isAhead && rowsOf(question.borrower()).anyMatch(row -> row.time() > node.now())) {
+        return; // A view serves the version before, which the database no longer has.
+      }
+      List<Tuple> rows =
+          rowsOf(question.borrower()).filter(row -> row.time() <= question.eventTime()).toList();
+      Tuple newest = rows.stream().max(Comparator.comparingLong(Tuple::time)).orElse(null);
+      List<Long> truth =
+          connector.shape() == Shape.SOURCE
+              ? List.of(rows.stream().mapToLong(Tuple::amount).sum(), (long) rows.size())
+              : List.of(newest == null ? 0 : newest.amount());
+      boolean isRight = answer.isMarked() ? mayMark() || isAhead : answer.values().equals(truth);
+      if (connector.shape() == Shape.VIEW_OF_MANY_ROWS
+          && newest != null
+          && liesUnderDeletion(newest)) {
+        isRight |= answer.isMarked() || answer.values().equals(List.of(0L));
+      }
+      assertThat(isRight)
+          .withFailMessage("borrower %d has %s for %s", question.borrower(), answer, truth)
+          .isTrue();
+    }
+
+    /** The one place where a view differs on purpose: a deletion brings no older value back. */
+    private boolean liesUnderDeletion(Tuple row) {
+      return changes.stream()
+          .anyMatch(
+              change ->
+                  change.after() == null
+                      && change.before() instanceof Tuple gone
+                      && Objects.equals(gone.borrower(), row.borrower())
+                      && gone.id() != row.id()
+                      && gone.time() >= row.time());
+    }
+
+    private Answer ask(Question question) {
+      Values values =
+          node.values(
+              connector.features(), question.borrower(), question.eventTime(), question.asOf());
+      return new Answer(
+          IntStream.range(0, connector.features().size())
+              .mapToObj(i -> values.boxed(i) instanceof Number number ? number.longValue() : 0L)
+              .toList(),
+          values.isDegraded(0) || values.status(0) == Status.NOT_AVAILABLE);
+    }
+
+    @Override
+    public String toString() {
+      return connector + " " + reading + " " + mishaps;
+    }
+
+    @Override
+    public void close() {
+      node.close();
+    }
+  }
+}
