@@ -78,3 +78,13 @@ def test_a_promotion_that_failed_does_not_land_later(
         distant.promote("abandoned", 1)
 
     assert hoarder.node.send(hoarder.kept[0]).status_code == 408
+
+
+def test_a_move_can_name_the_last_one_that_its_caller_saw(client: furrow.Client) -> None:
+    approve_two_versions(client, "watched")
+    first = client.promote("watched", 1)
+    second = client.promote("watched", 2, unmoved_since=first.accepted_at)
+
+    with pytest.raises(furrow.FurrowError, match="no move after"):
+        client.rollback("watched", unmoved_since=first.accepted_at)
+    assert client.rollback("watched", unmoved_since=second.accepted_at).version == 1

@@ -39,7 +39,7 @@ _CHANGE_STRETCHES = (1, 2, 4)
 _USUAL_WAIT = 60.0
 # The posts that the registry has no part in. Some must work while it is away.
 _BESIDE_THE_REGISTRY = re.compile(
-    "/v1/(read|history|training-sets|nightly|backups|simulation/.*|rejects/replay)"
+    "/v1/(read|history|training-sets|nightly|backups|simulation/.*)"
     "|/v1/.*/(score|search|keys|rows|events|heartbeat|scrub|read|renew)"
     "|/v2/.*|/get-online-features|/push|/write-to-online-store"
 )

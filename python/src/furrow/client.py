@@ -413,6 +413,7 @@ class Client:
         *,
         alias: str | None = None,
         expect: int | None = None,
+        unmoved_since: Time | None = None,
         reason: str | None = None,
         share: float | None = None,
         accept_refusals: bool = False,
@@ -423,11 +424,13 @@ class Client:
         With a `share`, such as 0.05, the version is a canary for that much of the keys.
         `accept_refusals`, with a `reason`, lets through a version that would refuse requests which
         the holder answers. The gate still applies.
+        With `unmoved_since`, such as the last move's `accepted_at`, any move is refused after a later one.
         """
         body = {
             "version": version,
             "alias": alias,
             "expect": expect,
+            "unmoved_since": unmoved_since,
             "reason": reason,
             "share": share,
             "accept_refusals": accept_refusals,
@@ -442,6 +445,7 @@ class Client:
         to: int | None = None,
         alias: str | None = None,
         expect: int | None = None,
+        unmoved_since: Time | None = None,
         reason: str | None = None,
         force: bool = False,
         dry_run: bool = False,
@@ -451,6 +455,7 @@ class Client:
             "to": to,
             "alias": alias,
             "expect": expect,
+            "unmoved_since": unmoved_since,
             "reason": reason,
             "force": force,
             "dry_run": dry_run,
@@ -463,11 +468,18 @@ class Client:
         *,
         alias: str,
         expect: int | None = None,
+        unmoved_since: Time | None = None,
         reason: str | None = None,
         dry_run: bool = False,
     ) -> Move:
         """Makes an alias refuse requests until a version is promoted to it."""
-        body = {"alias": alias, "expect": expect, "reason": reason, "dry_run": dry_run}
+        body = {
+            "alias": alias,
+            "expect": expect,
+            "unmoved_since": unmoved_since,
+            "reason": reason,
+            "dry_run": dry_run,
+        }
         return parse(Move, self.post(path("models", model, "withdraw"), body))
 
     def score(

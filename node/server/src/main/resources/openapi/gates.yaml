@@ -135,6 +135,7 @@ components:
         on_fail: {enum: [alert, rollback]}
         status: {enum: [passing, failing, unmeasured, idle], description: Of the versions that serve now.}
         rolled_back: {type: boolean, description: The alias's last move is this monitor's.}
+        trouble: {type: string, description: Why its last run gave no results.}
         results:
           type: array
           items:

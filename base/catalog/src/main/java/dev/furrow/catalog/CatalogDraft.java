@@ -149,6 +149,8 @@ final class CatalogDraft {
       case Change.RemoveMonitor(var name) -> replace(name, null);
       case Change.AddMonitorRun(var name, var run) ->
           replace(name, Objects.requireNonNull(monitors.get(name)).plus(run));
+      case Change.PutMonitorAttempt(var name, var attempt) ->
+          replace(name, Objects.requireNonNull(monitors.get(name)).with(attempt));
       case Change.PutBaseline(var kept) ->
           baselines.put(Map.entry(kept.model(), kept.version()), kept);
       case Change.PutToken(var token) -> tokens.put(token.hash(), token);

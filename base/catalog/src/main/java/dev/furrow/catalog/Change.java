@@ -14,6 +14,7 @@ import dev.furrow.catalog.models.LagOverride;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.monitors.Baseline;
 import dev.furrow.catalog.monitors.Monitor;
+import dev.furrow.catalog.monitors.MonitorAttempt;
 import dev.furrow.catalog.monitors.MonitorResult;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
@@ -68,6 +69,8 @@ public sealed interface Change {
   record RemoveMonitor(String name) implements Change {}
 
   record AddMonitorRun(String name, List<MonitorResult> results) implements Change {}
+
+  record PutMonitorAttempt(String name, @Nullable MonitorAttempt attempt) implements Change {}
 
   record PutBaseline(Baseline baseline) implements Change {}
 

@@ -29,6 +29,13 @@ final class MonitorsCommand extends Subcommand implements Runnable {
                 "on_fail",
                 "status",
                 "rolled_back"));
+    for (JsonNode monitor : monitors) {
+      if (monitor.has("trouble")) {
+        text.append(
+            "\n%s: %s"
+                .formatted(monitor.path("name").asString(), monitor.path("trouble").asString()));
+      }
+    }
     if (model != null) {
       for (JsonNode monitor : monitors) {
         text.append("\n\nResults of %s\n".formatted(monitor.path("name").asString()));

@@ -17,6 +17,8 @@ import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ScoreSet;
 import dev.furrow.catalog.monitors.Baseline;
+import dev.furrow.catalog.monitors.Monitor;
+import dev.furrow.catalog.monitors.MonitorAttempt;
 import dev.furrow.catalog.monitors.MonitorResult;
 import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
@@ -667,6 +669,7 @@ public sealed interface Command {
    * @param touchedAt the monitor's, when the run began
    * @param moves how many its alias had then
    * @param artifact like the rehearsal, as for a {@link Rollback}
+   * @param attempt in place of all that follows {@code touchedAt}, for a run that has no results
    */
   record RecordMonitorRun(
       String name,
@@ -674,8 +677,20 @@ public sealed interface Command {
       int moves,
       List<MonitorResult> results,
       ArtifactCheck artifact,
-      @Nullable Rehearsal rehearsal)
-      implements Internal {}
+      @Nullable Rehearsal rehearsal,
+      @Nullable MonitorAttempt attempt)
+      implements Internal {
+    public static RecordMonitorRun of(Monitor monitor, MonitorAttempt attempt) {
+      return new RecordMonitorRun(
+          monitor.definition().name(),
+          monitor.touchedAt(),
+          0,
+          List.of(),
+          ArtifactCheck.NOT_ASKED,
+          null,
+          attempt);
+    }
+  }
 
   /** Leaves an alias without a holder. Yields {@link Result.Moved}. */
   record Withdraw(

@@ -8,6 +8,7 @@ import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.catalog.models.Canary;
 import dev.furrow.catalog.monitors.Baseline;
 import dev.furrow.catalog.monitors.Monitor;
+import dev.furrow.catalog.monitors.MonitorAttempt;
 import dev.furrow.catalog.monitors.MonitorDefinition;
 import dev.furrow.catalog.monitors.MonitorResult;
 import dev.furrow.core.FurrowException;
@@ -62,7 +63,8 @@ final class MonitorRules {
             : before.results();
     deliberation.change(
         new Change.PutMonitor(
-            new Monitor(declared, deliberation.time, deliberation.actor.administrator(), results)));
+            new Monitor(
+                declared, deliberation.time, deliberation.actor.administrator(), results, null)));
     plan.record(
         subject,
         List.of(
@@ -83,9 +85,17 @@ final class MonitorRules {
     if (monitor == null || monitor.touchedAt() != run.touchedAt()) {
       return deliberation.done();
     }
+    if (run.attempt() instanceof MonitorAttempt attempt) {
+      deliberation.change(new Change.PutMonitorAttempt(run.name(), attempt));
+      return deliberation.done();
+    }
     MonitorDefinition definition = monitor.definition();
     Alias alias = deliberation.catalog.model(definition.model()).alias(definition.alias());
     if (alias.moves().size() != run.moves()) {
+      if (monitor.attempt() != null) {
+        // It has ended, so the next need not wait.
+        deliberation.change(new Change.PutMonitorAttempt(run.name(), null));
+      }
       return deliberation.done();
     }
     Map<Integer, String> actions = new HashMap<>();

@@ -7,8 +7,11 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.monitors.Monitor;
+import dev.furrow.catalog.monitors.MonitorAttempt;
 import dev.furrow.catalog.monitors.MonitorResult;
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.Times;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -57,6 +60,7 @@ class MonitorRulesTest {
         alias().moves().size(),
         results,
         ArtifactCheck.NOT_ASKED,
+        null,
         null);
   }
 
@@ -132,6 +136,26 @@ class MonitorRulesTest {
         Harness.applying(MONITOR.formatted("m", "later", "cards", "rollback")));
     assertThat(fail("m", 3)).isNull();
     assertThat(alias().version()).isEqualTo(3);
+  }
+
+  @Test
+  void runsThatNeverEndAreKeptAndWaitEverLonger() {
+    cluster.internal(run("one", true, 3));
+    List<Long> pauses = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      Monitor monitor = Catalog.decode(cluster.catalog().encode()).findMonitor("one");
+      MonitorAttempt begun = MonitorAttempt.begunAfter(monitor.attempt(), cluster.now());
+      cluster.internal(Command.RecordMonitorRun.of(monitor, begun.lost()));
+      pauses.add((begun.nextAt() - begun.at()) / Times.SECOND);
+    }
+    assertThat(pauses).containsExactly(30L, 600L, 7_200L);
+    assertThat(cluster.catalog().findMonitor("one").status(cluster.catalog()))
+        .isEqualTo(Monitor.Status.UNMEASURED);
+
+    Command overtaken = run("one", true, 3);
+    cluster.promoteNew(HOURLY);
+    cluster.internal(overtaken);
+    assertThat(cluster.catalog().findMonitor("one").attempt()).isNull();
   }
 
   @Test

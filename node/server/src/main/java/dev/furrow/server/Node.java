@@ -317,6 +317,7 @@ final class Node implements AutoCloseable {
                 gatherer,
                 scoring));
     serve(new ModelRoutes(timeline, changes, largeBodies, models, rehearsals, annex));
+    FetchFirst fetchFirst = new FetchFirst(transport, timeline, archiveKeeper);
     serve(
         new AliasRoutes(
             timeline,
@@ -326,14 +327,14 @@ final class Node implements AutoCloseable {
             rehearsals,
             annex,
             kafka::rejectWarnings,
-            new FetchFirst(transport, timeline, archiveKeeper)::await));
+            fetchFirst::await));
     serve(new ManifestRoutes(timeline));
     HoldoutScorer holdouts = new HoldoutScorer(timeline, workers, models, training);
     ShadowReplay shadow =
         new ShadowReplay(timeline, calls, workers, models, evaluators, gatherer, decisions);
     Baselines baselines = new Baselines(timeline, shards, calls, workers);
     serve(new GateRoutes(timeline, changes, largeBodies, holdouts, shadow, baselines));
-    own(new Monitors(timeline, shadow, baselines, models, rehearsals));
+    own(new Monitors(timeline, shadow, baselines, models, rehearsals, accounts, fetchFirst::await));
     serve(new MonitorRoutes(timeline, metrics));
     serve(new DistributionRoutes(timeline, calls, training, disclosures));
     serve(new InferenceRoutes(timeline, workers, models, scoring, rehearsals::holderRefusals));

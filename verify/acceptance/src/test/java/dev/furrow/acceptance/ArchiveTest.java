@@ -145,6 +145,8 @@ class ArchiveTest {
       assertThat(far.status()).isEqualTo(503);
       assertThat(far.text()).contains("still fetching from the archive");
       assertThat(client.rollback("risk", Rollback.toPrevious()).version()).isEqualTo(2);
+      assertThat(post(urls().getFirst(), "/v1/models/risk/rollback", Map.of()).text())
+          .contains("still fetching from the archive");
       client.post("/v1/nightly", Map.of());
       assertScoresOfNow();
     } finally {

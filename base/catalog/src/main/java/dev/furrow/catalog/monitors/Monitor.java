@@ -10,18 +10,21 @@ import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A monitor and its recent results.
  *
  * @param byAdministrator whether one last defined it, so that it may move another team's alias
  * @param results newest first. Only those of the last run are whole.
+ * @param attempt the last run that was begun, unless it has given results
  */
 public record Monitor(
     MonitorDefinition definition,
     @Micros long changedAt,
     boolean byAdministrator,
-    List<MonitorResult> results) {
+    List<MonitorResult> results,
+    @Nullable MonitorAttempt attempt) {
   public static final int RESULTS_KEPT = 100;
 
   /** No token's name starts so. */
@@ -31,7 +34,7 @@ public record Monitor(
   public enum Status {
     PASSING,
     FAILING,
-    /** Nothing failed, but some check has not been measured. */
+    /** Nothing failed, but some check has not been measured, or the last run gave no results. */
     UNMEASURED,
     /** No version holds the alias. */
     IDLE
@@ -44,7 +47,17 @@ public record Monitor(
         byAdministrator,
         Stream.concat(run.stream(), results.stream().map(MonitorResult::abridged))
             .limit(RESULTS_KEPT)
-            .toList());
+            .toList(),
+        null);
+  }
+
+  public Monitor with(@Nullable MonitorAttempt last) {
+    return new Monitor(definition, changedAt, byAdministrator, results, last);
+  }
+
+  /** Why its last run gave no results, if so. */
+  public @Nullable String trouble() {
+    return attempt == null ? null : attempt.trouble();
   }
 
   /** When it last ran or changed. A run counts only if that is still so when it is recorded. */
@@ -77,7 +90,7 @@ public record Monitor(
       return Status.FAILING;
     }
     long passed = last.stream().filter(result -> result.passed() != null).count();
-    return passed == (long) versions.size() * definition.checks().size()
+    return trouble() == null && passed == (long) versions.size() * definition.checks().size()
         ? Status.PASSING
         : Status.UNMEASURED;
   }

@@ -1,12 +1,10 @@
 package dev.furrow.server.kafka;
 
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
-import dev.furrow.registry.Command;
-import dev.furrow.server.http.Request;
-import dev.furrow.server.http.TimelyChanges;
 import dev.furrow.timeline.Timeline;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,21 +14,19 @@ record RejectDiscard(Timeline timeline, Quarantine quarantine, RejectMarks marks
   record Outcome(@Micros long acceptedAt, long discarded, List<Long> closedGaps) {}
 
   /**
-   * What a run that fails has done stays done, so the audit entry comes first.
+   * What a run that fails has done stays done.
    *
+   * @param start when it was asked for
    * @param entity whose rejects to give up, or null for all
    */
-  Outcome run(Table table, @Nullable EntityKey entity, Request request, @Nullable String reason) {
-    String detail = entity == null ? "all rejects" : "the rejects of one entity";
-    TimelyChanges.submit(
-        timeline, request, null, new Command.Note("discard_rejects", table.name(), detail, reason));
+  Outcome run(Table table, @Nullable EntityKey entity, Actor actor, long start) {
     List<Long> closed =
         entity == null
             ? new RejectGap(timeline, table.id())
-                .closeAll(request.actor(), "its rejects were discarded")
+                .closeOpenedBy(start, actor, "its rejects were discarded")
             : List.of();
-    long start = Futures.await(timeline.barrier());
-    RejectPages rejectPages = new RejectPages(quarantine, table.id(), start);
+    RejectPages rejectPages =
+        new RejectPages(quarantine, table.id(), Futures.await(timeline.barrier()));
     long discarded = 0;
     for (List<Reject> page = rejectPages.nextPage();
         !page.isEmpty();

@@ -117,10 +117,11 @@ final class RejectGap {
     }
   }
 
-  /** Closes every gap that rejects have opened, and returns their ids. */
-  List<Long> closeAll(Actor actor, String reason) {
+  /** Closes every gap that rejects had opened by then, and returns their ids. */
+  List<Long> closeOpenedBy(long time, Actor actor, String reason) {
     endEndless();
-    List<Long> ids = unclosed().stream().map(Gap::id).toList();
+    List<Long> ids =
+        unclosed().stream().filter(gap -> gap.openedAt() <= time).map(Gap::id).toList();
     ids.forEach(id -> close(id, actor, reason));
     return ids;
   }

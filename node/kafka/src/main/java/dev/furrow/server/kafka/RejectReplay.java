@@ -58,8 +58,12 @@ final class RejectReplay {
     lookup = new ReplayLookup(timeline, calls);
   }
 
-  /** Holds one page at a time. What a run that fails has done stays done. */
-  Outcome run(Table table, RecordDecoder decoder, OnConflict onConflict) {
+  /**
+   * Holds one page at a time. What a run that fails has done stays done.
+   *
+   * @param askedAt what was rejected later is left alone
+   */
+  Outcome run(Table table, RecordDecoder decoder, OnConflict onConflict, long askedAt) {
     long start = Futures.await(timeline.barrier());
     RejectPages rejectPages = new RejectPages(quarantine, table.id(), start);
     FieldWatch fields =
@@ -75,7 +79,9 @@ final class RejectReplay {
       ReplayPage valid = new ReplayPage(timeline, shards, lookup, table, onConflict);
       Map<Reject, Fate> fates = new TreeMap<>(Reject.AS_FILED);
 
-      page.forEach(reject -> fates.put(reject, decode(table, decoder, reject, valid, fields)));
+      page.stream()
+          .filter(reject -> reject.firstFiledAt() <= askedAt)
+          .forEach(reject -> fates.put(reject, decode(table, decoder, reject, valid, fields)));
       fields.settle();
       valid.store().forEach(reject -> fates.put(reject, Fate.STORED));
       List<Reject> stored =

@@ -11,6 +11,8 @@ import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
+import dev.furrow.registry.Command;
+import dev.furrow.registry.Result;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
@@ -20,6 +22,7 @@ import dev.furrow.server.http.Disclosures.Way;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
+import dev.furrow.server.http.TimelyChanges;
 import dev.furrow.server.ingest.DefinitionLease;
 import dev.furrow.server.ingest.Propagation;
 import dev.furrow.server.ingest.RowBodies;
@@ -167,9 +170,15 @@ final class RejectRoutes implements RouteGroup {
     ReplayBody body = request.json(ReplayBody.class);
     Table table = ownTable(request, body.target());
     try (RecordDecoder decoder = RecordDecoder.outsideReader(dataFolder, timeline, table)) {
+      String detail = body.overwrite() ? "over stored rows" : "beside stored rows";
+      long askedAt =
+          audit(request, "", new Command.Note("replay_rejects", table.name(), detail, null));
       RejectReplay.Outcome outcome =
           replay.run(
-              table, decoder, body.overwrite() ? OnConflict.OVERWRITE : OnConflict.KEEP_STORED);
+              table,
+              decoder,
+              body.overwrite() ? OnConflict.OVERWRITE : OnConflict.KEEP_STORED,
+              askedAt);
       propagation.awaitAll(outcome.acceptedAt());
       return outcome;
     }
@@ -180,9 +189,23 @@ final class RejectRoutes implements RouteGroup {
     Table table = ownTable(request, body.target());
     EntityKey entity =
         body.entity() == null || body.entity().isNull() ? null : EntityKey.of(body.entity());
-    RejectDiscard.Outcome outcome = discard.run(table, entity, request, body.reason());
+    String detail = entity == null ? "all rejects" : "the rejects of one entity";
+    Command.Note note = new Command.Note("discard_rejects", table.name(), detail, body.reason());
+    long askedAt = audit(request, entity == null ? "" : " " + entity.hash(), note);
+    RejectDiscard.Outcome outcome = discard.run(table, entity, request.actor(), askedAt);
     propagation.awaitAll(outcome.acceptedAt());
     return outcome;
+  }
+
+  /**
+   * Returns the entry's time, which is the same for every attempt under one key. So an attempt that
+   * comes late leaves alone what has been rejected since.
+   *
+   * @param scope what tells requests apart, but may not be in the audit log
+   */
+  private long audit(Request request, String scope, Command.Note note) {
+    String key = request.idempotencyKey() instanceof String given ? given + scope : null;
+    return TimelyChanges.submit(timeline, request, key, note).as(Result.Done.class).acceptedAt();
   }
 
   private Table ownTable(Request request, @Nullable String target) {

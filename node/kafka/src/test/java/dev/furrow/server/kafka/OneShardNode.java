@@ -202,9 +202,10 @@ final class OneShardNode implements AutoCloseable {
         replay.run(
             table(),
             new RecordDecoder(assignment(), Map.of(), this::now),
-            RejectReplay.OnConflict.KEEP_STORED);
+            RejectReplay.OnConflict.KEEP_STORED,
+            Times.NEVER);
     if (outcome.remaining() == 0) {
-      new RejectGap(timeline, table().id()).closeAll(Actor.CLUSTER, "replayed");
+      new RejectGap(timeline, table().id()).closeOpenedBy(Times.NEVER, Actor.CLUSTER, "replayed");
     }
     return outcome;
   }

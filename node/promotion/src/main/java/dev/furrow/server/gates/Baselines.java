@@ -9,8 +9,9 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.features.Plan;
 import dev.furrow.registry.Command;
-import dev.furrow.registry.Result;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.http.Request;
+import dev.furrow.server.http.TimelyChanges;
 import dev.furrow.server.node.Blobs;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -55,15 +57,24 @@ public final class Baselines {
             threads);
   }
 
-  /** Keeps nothing if the holdout is too small for the gate, or can't be evaluated. */
-  void keep(Evidence evidence) {
+  /**
+   * Keeps nothing if the holdout is too small for the gate, or can't be evaluated. A baseline can
+   * move an alias, so it is taken only from the model's team, or the one that runs its gate.
+   */
+  void keep(Request request, Evidence evidence) {
+    Actor actor = request.actor();
+    Contest contest = evidence.contest();
+    if (!actor.administrator()
+        && !actor.team().equals(contest.catalog().model(contest.model()).team())
+        && !actor.team().equals(contest.gate().definition().runBy())) {
+      return;
+    }
     Observations seen;
     try {
       seen = evidence.onHoldout();
     } catch (Unmeasurable _) {
       return;
     }
-    Contest contest = evidence.contest();
     Plan plan = Plan.compile(contest.catalog(), contest.candidate().spec());
     byte[] file = Futures.await(threads.run(Ticket.current(), () -> encode(seen, plan)));
     files.store(file);
@@ -73,8 +84,12 @@ public final class Baselines {
             contest.candidate().version(),
             evidence.holdout().digest(),
             Sha256.hex(file));
-    Futures.await(timeline.submit(Actor.CLUSTER, null, new Command.KeepBaseline(baseline)))
-        .result(Result.Done.class);
+    String detail =
+        "monitors compare version %d with the holdout %s"
+            .formatted(baseline.version(), baseline.holdout());
+    TimelyChanges.submit(
+        timeline, request, null, new Command.Note("keep_baseline", contest.model(), detail, null));
+    TimelyChanges.submitAsCluster(timeline, request, new Command.KeepBaseline(baseline));
   }
 
   Observations read(Baseline baseline) {
@@ -132,7 +147,7 @@ public final class Baselines {
       int width = in.readInt();
       List<double[]> rows = new ArrayList<>();
       for (int feature = 0; feature < width; feature++) {
-        double[] column = column(in);
+        double[] column = thinned(column(in), Sample.mostRows(width));
         for (int row = 0; row < column.length; row++) {
           if (feature == 0) {
             rows.add(new double[width]);
@@ -144,6 +159,18 @@ public final class Baselines {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * A node with a larger heap may have kept more rows. Evenly spaced ones keep a sorted column's
+   * shape.
+   */
+  private static double[] thinned(double[] column, int most) {
+    return column.length <= most
+        ? column
+        : IntStream.range(0, most)
+            .mapToDouble(i -> column[(2 * i + 1) * column.length / (2 * most)])
+            .toArray();
   }
 
   private static double[] column(DataInputStream in) throws IOException {

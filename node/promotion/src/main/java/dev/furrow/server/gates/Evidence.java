@@ -1,23 +1,23 @@
 package dev.furrow.server.gates;
 
-import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.Durations;
-import dev.furrow.server.decisions.Decision;
-import dev.furrow.server.gates.ShadowReplay.Trial;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.server.scheduling.Ticket;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The data of one gate run as one check sees it, and which of it that check drew on. */
 final class Evidence implements LiveEvidence {
+  /** How far back traffic counts as live. */
+  private static final Duration RECENT = Duration.ofDays(7);
 
   /** Shared by a run's checks. Each part is gathered when the first of them asks for it. */
   static final class Gathered {
@@ -27,8 +27,7 @@ final class Evidence implements LiveEvidence {
     private final ShadowReplay shadow;
     private final Ticket ticket;
     private final Map<Integer, HoldoutScorer.Scored> onHoldout = new HashMap<>();
-    private final Map<Integer, List<Trial>> trials = new HashMap<>();
-    private @Nullable List<Decision> requests;
+    private @Nullable LiveTraffic traffic;
 
     Gathered(
         Contest contest,
@@ -43,17 +42,18 @@ final class Evidence implements LiveEvidence {
       this.shadow = shadow;
     }
 
-    private List<Decision> requests() {
-      if (requests == null) {
-        int atLeast =
-            contest.gate().definition().check("shadow") instanceof Check.Shadow check
-                ? check.minRequests()
-                : 0;
-        requests =
-            shadow.recentRequests(
-                contest.model(), contest.liveCallers(), atLeast, contest.snapshot());
+    /** Refused requests count, or a model's first version could never be tried. */
+    private LiveTraffic traffic() {
+      if (traffic == null) {
+        long first = contest.catalog().model(contest.model()).versions().getFirst().registeredAt();
+        TimeRange times =
+            new TimeRange(
+                Math.max(contest.snapshot() - Times.of(RECENT), first), contest.snapshot() + 1);
+        traffic =
+            new LiveTraffic(shadow, contest, contest.checks(), ticket)
+                .gather(null, times, _ -> false);
       }
-      return requests;
+      return traffic;
     }
   }
 
@@ -155,34 +155,26 @@ final class Evidence implements LiveEvidence {
   }
 
   @Override
-  public List<Trial> trials(ModelVersion version, int atLeast) {
-    List<Decision> recent = run.requests();
-    if (recent.size() < atLeast) {
+  public LiveTraffic traffic(int atLeast) {
+    LiveTraffic recent = run.traffic();
+    if (recent.requests() < atLeast) {
       List<String> named = contest.gate().definition().callers();
       throw new Unmeasurable(
           "it needs %d scoring requests from the last %s, and the log has %d; batches and replays don't count, nor do %s; refused requests do, so send some even if there is no champion yet"
               .formatted(
                   atLeast,
-                  Durations.format(ShadowReplay.RECENT),
-                  recent.size(),
+                  Durations.format(RECENT),
+                  recent.requests(),
                   named.isEmpty()
                       ? "JWTs or tokens with the role model_owner, unless the gate's `callers` names them"
                       : "tokens other than " + String.join(", ", named)));
     }
-    callers =
-        recent.stream()
-            .map(request -> Identity.lastingPart(request.caller()))
-            .collect(Collectors.toMap(caller -> caller, _ -> 1, Integer::sum, TreeMap::new));
-    return run.trials.computeIfAbsent(
-        version.version(),
-        _ ->
-            Unmeasurable.ifRefused(
-                () -> run.shadow.replay(version, recent, contest.snapshot(), run.ticket)));
+    callers = recent.callers();
+    return recent;
   }
 
   @Override
   public Observations live() {
-    List<Trial> all = trials(contest.candidate(), LEAST_REQUESTS);
-    return Observations.ofLive(contest.candidate().spec(), run.requests(), all, knownOnly);
+    return Observations.ofLive(contest.candidate().spec(), traffic(LEAST_REQUESTS), knownOnly);
   }
 }

@@ -138,8 +138,15 @@ public final class GateRoutes implements RouteGroup {
     GateVerdict verdict =
         GateVerdict.of(timeline.catalog(), contest.candidate(), recorded.acceptedAt());
     boolean passed = verdict.passed().containsAll(recorded.results());
-    if (passed && contest.gate().policy() == null) {
-      baselines.keep(new Evidence(first, new Check.Drift(null, null)));
+    // Without results, nothing shows whether the first attempt under this key is still the newest
+    // run.
+    boolean mayBeOvertaken =
+        recorded.results().isEmpty()
+            && recorded.acceptedAt() <= contest.snapshot()
+            && contest.catalog().findBaseline(contest.model(), contest.candidate().version())
+                != null;
+    if (passed && !mayBeOvertaken && contest.gate().policy() == null) {
+      baselines.keep(request, new Evidence(first, new Check.Drift(null, null)));
     }
     return new Run(
         contest.model(),

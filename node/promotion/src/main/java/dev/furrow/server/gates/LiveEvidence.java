@@ -1,8 +1,5 @@
 package dev.furrow.server.gates;
 
-import dev.furrow.catalog.models.ModelVersion;
-import java.util.List;
-
 /** What the checks of live traffic draw on, in a gate's run or a monitor's. */
 interface LiveEvidence {
   /** Under this, chance alone gives ten bins a PSI of about 0.1. */
@@ -16,6 +13,6 @@ interface LiveEvidence {
   /** The candidate on live traffic, without the requests that it could not answer. */
   Observations live();
 
-  /** Every version is tried on the same requests, of which there must be this many. */
-  List<ShadowReplay.Trial> trials(ModelVersion version, int atLeast);
+  /** There must be this many requests. */
+  LiveTraffic traffic(int atLeast);
 }

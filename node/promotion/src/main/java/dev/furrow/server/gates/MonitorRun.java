@@ -12,9 +12,8 @@ import dev.furrow.catalog.monitors.MonitorResult;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.server.audit.DecisionFilter;
-import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.scheduling.Ticket;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,13 +21,20 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a monitor's checks for one version, on the requests that were that version's. */
 public final class MonitorRun {
+  /** After this a run settles for a sample that chance no longer sways much. */
+  private static final Duration USUAL_TIME = Duration.ofMinutes(1);
+
+  private static final int FAIR_SAMPLE = 1_000;
+  private static final Duration LONGEST_TIME = Duration.ofMinutes(10);
+
   private final MonitorDefinition monitor;
   private final Contest contest;
   private final ShadowReplay shadow;
   private final Baselines baselines;
   private final @Nullable Baseline baseline;
-  private final List<Decision> requests;
+  private final TimeRange window;
   private final LiveEvidence evidence = new Traffic();
+  private @Nullable LiveTraffic traffic;
 
   public MonitorRun(
       MonitorDefinition monitor,
@@ -55,17 +61,18 @@ public final class MonitorRun {
             rival);
     baseline = catalog.findBaseline(model.name(), version);
     long from = Math.max(snapshot - Times.of(monitor.window()), alias.servingSince(version));
-    int wanted =
-        monitor.checks().stream()
-            .mapToInt(check -> check instanceof Check.Shadow replay ? replay.minRequests() : 0)
-            .sum();
-    requests =
-        shadow.requests(
-            model.name(),
-            contest.liveCallers(),
-            new DecisionFilter.Served(monitor.alias(), version),
-            new TimeRange(from, snapshot + 1),
-            wanted);
+    window = new TimeRange(from, snapshot + 1);
+  }
+
+  private LiveTraffic gather() {
+    long began = System.nanoTime();
+    return new LiveTraffic(shadow, contest, monitor.checks(), Ticket.current())
+        .gather(
+            new DecisionFilter.Served(monitor.alias(), contest.candidate().version()),
+            window,
+            spare ->
+                System.nanoTime() - began
+                    > (spare >= FAIR_SAMPLE ? USUAL_TIME : LONGEST_TIME).toNanos());
   }
 
   public List<MonitorResult> results() {
@@ -95,7 +102,7 @@ public final class MonitorRun {
         check.name(),
         contest.candidate().version(),
         (found.passed() && !measured) ? null : found.passed(),
-        requests.size(),
+        traffic == null ? 0 : traffic.requests(),
         found.metrics(),
         found.evidence(),
         baseline == null ? null : baseline.holdout(),
@@ -105,7 +112,6 @@ public final class MonitorRun {
 
   /** Each part is gathered when the first check asks for it. */
   private final class Traffic implements LiveEvidence {
-    private final Map<Integer, List<ShadowReplay.Trial>> trials = new HashMap<>();
     private @Nullable Observations onHoldout;
 
     @Override
@@ -130,24 +136,20 @@ public final class MonitorRun {
     public Observations live() {
       ModelSpec spec = contest.candidate().spec();
       return Observations.ofLive(
-          spec,
-          requests,
-          trials(contest.candidate(), LEAST_REQUESTS),
-          spec.unknownEntity() == ModelSpec.UnknownEntity.REFUSE);
+          spec, traffic(LEAST_REQUESTS), spec.unknownEntity() == ModelSpec.UnknownEntity.REFUSE);
     }
 
     @Override
-    public List<ShadowReplay.Trial> trials(ModelVersion version, int atLeast) {
-      if (requests.size() < atLeast) {
+    public LiveTraffic traffic(int atLeast) {
+      if (traffic == null) {
+        traffic = gather();
+      }
+      if (traffic.requests() < atLeast) {
         throw new Unmeasurable(
             "it needs %d live requests within the window, and this version has had %d"
-                .formatted(atLeast, requests.size()));
+                .formatted(atLeast, traffic.requests()));
       }
-      return trials.computeIfAbsent(
-          version.version(),
-          _ ->
-              Unmeasurable.ifRefused(
-                  () -> shadow.replay(version, requests, contest.snapshot(), Ticket.current())));
+      return traffic;
     }
   }
 }

@@ -3,8 +3,6 @@ package dev.furrow.server.gates;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.Predictor;
 import dev.furrow.core.EntityKey;
-import dev.furrow.server.decisions.Decision;
-import dev.furrow.server.gates.ShadowReplay.Trial;
 import dev.furrow.server.training.TrainingRows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param origin the rows, in words
  */
 record Observations(double @Nullable [] scores, List<double[]> sample, String origin) {
-  /** The most rows whose features are kept. */
-  static final int SAMPLE_ROWS = 5_000;
 
   /** Stands for a string in a sample: as much of its hash as a double holds exactly. */
   static double code(byte[] utf8) {
@@ -35,17 +31,16 @@ record Observations(double @Nullable [] scores, List<double[]> sample, String or
   }
 
   /** Of the requests that a version answered in its trials. */
-  static Observations ofLive(
-      ModelSpec spec, List<Decision> requests, List<Trial> all, boolean knownOnly) {
+  static Observations ofLive(ModelSpec spec, LiveTraffic traffic, boolean knownOnly) {
     List<Trial> answered = new ArrayList<>();
     List<double[]> sample = new ArrayList<>();
-    for (int i = 0; i < all.size(); i++) {
-      Trial trial = all.get(i);
-      if (trial.error() == null && (trial.known() || !knownOnly)) {
+    for (LiveTraffic.Answer answer : traffic.answers()) {
+      Trial trial = answer.trial();
+      if (trial.known() || !knownOnly) {
         answered.add(trial);
         if (trial.features() instanceof double[] features) {
           double[] row = Arrays.copyOf(features, features.length + 1);
-          row[features.length] = (double) requests.get(i).entity().hash();
+          row[features.length] = (double) answer.entity();
           sample.add(row);
         }
       }
@@ -55,9 +50,10 @@ record Observations(double @Nullable [] scores, List<double[]> sample, String or
           "it could answer only %d of %d recent requests%s: %s"
               .formatted(
                   answered.size(),
-                  all.size(),
+                  traffic.requests(),
                   knownOnly ? " for keys that a table knows" : "",
-                  Trial.commonestError(all)));
+                  (traffic.errors().total() > 0 ? traffic.errors() : traffic.leftOut())
+                      .commonest()));
     }
     boolean external = spec.model() instanceof Predictor.External;
     return new Observations(

@@ -1,10 +1,7 @@
 package dev.furrow.server.gates;
 
 import dev.furrow.catalog.gates.Check;
-import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.models.Predictor;
-import dev.furrow.server.gates.ShadowReplay.Trial;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,30 +13,35 @@ final class ShadowCheck {
 
   static void judge(Check.Shadow check, LiveEvidence evidence, Report report) {
     Contest contest = evidence.contest();
-    List<Trial> tried = evidence.trials(contest.candidate(), check.minRequests());
-    List<Trial> all = tried.stream().filter(trial -> !trial.wasSkipped()).toList();
-    if (all.size() < tried.size()) {
-      report.metric("gone", tried.size() - all.size());
+    LiveTraffic traffic = evidence.traffic(check.minRequests());
+    if (traffic.gone() > 0) {
+      report.metric("gone", traffic.gone());
       report.note(
-          "%d requests were left out, since what they read is gone"
-              .formatted(tried.size() - all.size()));
-      if (all.size() < Math.max(1, check.minRequests())) {
-        throw new Unmeasurable(
-            "it needs %d requests, and %d are left".formatted(check.minRequests(), all.size()));
-      }
+          "%d requests were left out, since what they read is gone".formatted(traffic.gone()));
     }
-    List<Trial> answered = all.stream().filter(trial -> trial.error() == null).toList();
-    int errors = all.size() - answered.size();
-    report.metric("requests", all.size());
-    report.metric("error_rate", (double) errors / all.size());
-    report.atMost(
-        "the error rate", (double) errors / all.size(), "max_error_rate", check.maxErrorRate());
+    Tally leftOut = traffic.leftOut();
+    if (leftOut.total() > 0) {
+      report.metric("left_out", leftOut.total());
+      report.note(
+          "%d requests were left out, since another version would have done no better (most often, %s)"
+              .formatted(leftOut.total(), leftOut.commonest()));
+    }
+    int all = traffic.counted();
+    if (all < Math.max(1, check.minRequests())) {
+      throw new Unmeasurable(
+          "it needs %d requests, and %d are left".formatted(check.minRequests(), all));
+    }
+    List<Trial> answered = traffic.answers().stream().map(LiveTraffic.Answer::trial).toList();
+    int errors = traffic.errors().total();
+    report.metric("requests", all);
+    report.metric("error_rate", (double) errors / all);
+    report.atMost("the error rate", (double) errors / all, "max_error_rate", check.maxErrorRate());
     report.note(
         "%d of %d recent requests failed%s"
             .formatted(
                 errors,
-                all.size(),
-                errors == 0 ? "" : ", most often because " + Trial.commonestError(all)));
+                all,
+                errors == 0 ? "" : ", most often because " + traffic.errors().commonest()));
     if (answered.isEmpty()) {
       throw new Unmeasurable("no request was answered");
     }
@@ -58,27 +60,30 @@ final class ShadowCheck {
     if (broken > 0 && !(contest.candidate().spec().model() instanceof Predictor.External)) {
       report.metric("non_finite", (double) broken);
       report.fail("%d of %d scores are NaN or infinite".formatted(broken, answered.size()));
-    } else if (check.maxShift() != null && contest.champion() instanceof ModelVersion champion) {
-      compare(check, contest, tried, evidence.trials(champion, check.minRequests()), report);
+    } else if (check.maxShift() != null && contest.champion() != null) {
+      compare(check, contest, traffic, report);
     } else if (check.maxShift() != null) {
       report.note("there is no champion to compare with");
     }
   }
 
   private static void compare(
-      Check.Shadow check, Contest contest, List<Trial> ours, List<Trial> theirs, Report report) {
-    int[] both =
-        IntStream.range(0, ours.size())
+      Check.Shadow check, Contest contest, LiveTraffic traffic, Report report) {
+    if (traffic.rivalTrouble() instanceof String trouble) {
+      throw new Unmeasurable(trouble);
+    }
+    List<LiveTraffic.Answer> both =
+        traffic.answers().stream()
             .filter(
-                i -> Double.isFinite(ours.get(i).score()) && Double.isFinite(theirs.get(i).score()))
-            .toArray();
-    if (both.length == 0) {
+                one -> Double.isFinite(one.trial().score()) && Double.isFinite(one.rivalScore()))
+            .toList();
+    if (both.isEmpty()) {
       throw new Unmeasurable("no request got a score from both it and the champion");
     }
-    double[] after = Arrays.stream(both).mapToDouble(i -> ours.get(i).score()).toArray();
-    double[] before = Arrays.stream(both).mapToDouble(i -> theirs.get(i).score()).toArray();
+    double[] after = both.stream().mapToDouble(one -> one.trial().score()).toArray();
+    double[] before = both.stream().mapToDouble(LiveTraffic.Answer::rivalScore).toArray();
     double shift =
-        IntStream.range(0, both.length)
+        IntStream.range(0, both.size())
             .mapToDouble(i -> after[i] - before[i])
             .average()
             .orElseThrow();

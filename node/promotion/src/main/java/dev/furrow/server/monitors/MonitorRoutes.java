@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Shows how the monitors stand, to callers and as metrics. */
 public final class MonitorRoutes implements RouteGroup {
@@ -25,6 +26,7 @@ public final class MonitorRoutes implements RouteGroup {
       @JsonUnwrapped MonitorDefinition definition,
       Monitor.Status status,
       boolean rolledBack,
+      @Nullable String trouble,
       List<MonitorResult> results) {}
 
   private final Timeline timeline;
@@ -57,6 +59,7 @@ public final class MonitorRoutes implements RouteGroup {
                         one.definition(),
                         one.status(catalog),
                         one.hasRolledBack(catalog),
+                        one.trouble(),
                         one.results()))
             .toList());
   }

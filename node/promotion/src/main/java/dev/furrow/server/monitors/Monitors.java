@@ -4,10 +4,12 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.monitors.Monitor;
+import dev.furrow.catalog.monitors.MonitorAttempt;
 import dev.furrow.catalog.monitors.MonitorDefinition;
 import dev.furrow.catalog.monitors.MonitorResult;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
-import dev.furrow.core.Times;
+import dev.furrow.core.Level;
 import dev.furrow.registry.ArtifactCheck;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Rehearsal;
@@ -18,32 +20,55 @@ import dev.furrow.server.gates.MonitorRun;
 import dev.furrow.server.gates.ShadowReplay;
 import dev.furrow.server.models.Models;
 import dev.furrow.server.rehearsal.Rehearsals;
+import dev.furrow.server.scheduling.Accounts;
+import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.Periodic;
+import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.server.serving.Refusals;
+import dev.furrow.store.compaction.Niceness;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the monitors that are due, one at a time, on the registry's leader. It only gathers
+ * Runs the monitors that are due, a few at a time, on the registry's leader. It only gathers
  * evidence: the registry decides what follows.
  */
 public final class Monitors implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Monitors.class);
-  private static final long RETRY_AFTER = 10 * Times.SECOND;
+
+  /**
+   * A run holds a page of the log and a few samples, so all together keep to a fixed part of the
+   * heap.
+   */
+  private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 2, 4);
+
+  private static final int MOST_WAITING = 4_096;
 
   private final Timeline timeline;
   private final ShadowReplay shadow;
   private final Baselines baselines;
   private final Models models;
   private final Rehearsals rehearsals;
-  private final Map<String, Long> failedAt = new HashMap<>();
+  private final Accounts accounts;
+  private final ObjIntConsumer<Model> fetchFirst;
+  private final FairPool threads =
+      FairPool.patient(AT_ONCE, MOST_WAITING, Niceness.yieldingThreads("monitor"));
+  private final Set<String> busyTeams = ConcurrentHashMap.newKeySet();
+  private final Set<String> running = ConcurrentHashMap.newKeySet();
+
+  /** The runs that failed here. The registry may have been out of reach, and not know of them. */
+  private final Map<String, MonitorAttempt> failures = new ConcurrentHashMap<>();
+
   private final Periodic schedule;
 
   public Monitors(
@@ -51,7 +76,11 @@ public final class Monitors implements AutoCloseable {
       ShadowReplay shadow,
       Baselines baselines,
       Models models,
-      Rehearsals rehearsals) {
+      Rehearsals rehearsals,
+      Accounts accounts,
+      ObjIntConsumer<Model> fetchFirst) {
+    this.accounts = accounts;
+    this.fetchFirst = fetchFirst;
     this.timeline = timeline;
     this.shadow = shadow;
     this.baselines = baselines;
@@ -62,39 +91,87 @@ public final class Monitors implements AutoCloseable {
 
   /** One of each team's, so that a team with many delays only its own. */
   private void runWhatIsDue() {
+    if (!timeline.isLeader()) {
+      return;
+    }
+    // Read first, since a run leaves it only once the catalog shows how it ended.
+    Set<String> underWay = Set.copyOf(running);
     long now = timeline.time();
-    failedAt.values().removeIf(time -> now > time + RETRY_AFTER);
-    Map<String, String> nextOfTeam = new LinkedHashMap<>();
     Catalog catalog = timeline.catalog();
-    catalog.monitors().stream()
-        .filter(monitor -> isDue(monitor, catalog, now))
-        .sorted(Comparator.comparingLong(Monitor::dueAt))
-        .map(Monitor::definition)
-        .filter(monitor -> !failedAt.containsKey(monitor.name()))
-        .forEachOrdered(monitor -> nextOfTeam.putIfAbsent(monitor.team(), monitor.name()));
-    for (String name : nextOfTeam.values()) {
-      try {
-        if (timeline.isLeader()) {
-          run(name);
-        }
-      } catch (RuntimeException e) {
-        failedAt.put(name, timeline.time());
-        LOG.warn("The monitor {} could not run, and will be tried again: {}", name, e.toString());
+    failures.keySet().removeIf(name -> catalog.findMonitor(name) == null);
+    for (Monitor monitor :
+        catalog.monitors().stream().sorted(Comparator.comparingLong(Monitor::dueAt)).toList()) {
+      MonitorDefinition definition = monitor.definition();
+      if (underWay.contains(definition.name())) {
+        continue;
+      }
+      if (lastAttempt(monitor) instanceof MonitorAttempt last
+          && last.unended() > 0
+          && !last.equals(last.lost())) {
+        note(monitor, last.lost());
+      } else if (isDue(monitor, catalog, now) && busyTeams.add(definition.team())) {
+        start(definition.name(), definition.team());
       }
     }
   }
 
-  private static boolean isDue(Monitor monitor, Catalog catalog, long time) {
-    return monitor.dueAt() < time && !monitor.versions(catalog).isEmpty();
+  private void start(String name, String team) {
+    running.add(name);
+    Ticket ticket = Ticket.forChange(accounts.ofTeam(team));
+    var _ =
+        threads
+            .run(ticket, () -> ticket.call(() -> attempt(name)))
+            .whenComplete(
+                (_, _) -> {
+                  running.remove(name);
+                  busyTeams.remove(team);
+                });
   }
 
-  private void run(String name) {
+  private @Nullable MonitorAttempt lastAttempt(Monitor monitor) {
+    MonitorAttempt stored = monitor.attempt();
+    return failures.get(monitor.definition().name()) instanceof MonitorAttempt own
+            && own.at() >= (stored == null ? monitor.touchedAt() : stored.at())
+        ? own
+        : stored;
+  }
+
+  private boolean isDue(Monitor monitor, Catalog catalog, long time) {
+    return monitor.dueAt() < time
+        && !monitor.versions(catalog).isEmpty()
+        && !(lastAttempt(monitor) instanceof MonitorAttempt last && time < last.nextAt());
+  }
+
+  private void note(Monitor monitor, MonitorAttempt attempt) {
+    if (timeline.catalog().cluster().level().isAtLeast(Level.V0_5)) {
+      Command note = Command.RecordMonitorRun.of(monitor, attempt);
+      Futures.await(timeline.submit(Actor.CLUSTER, null, note)).result(Result.Done.class);
+    }
+  }
+
+  /** Says whether it gave results. */
+  private boolean attempt(String name) {
     long snapshot = Futures.await(timeline.barrier());
     Catalog catalog = timeline.catalog();
     Monitor monitor = catalog.findMonitor(name);
-    if (monitor == null || !isDue(monitor, catalog, snapshot)) {
-      return;
+    if (monitor == null || !isDue(monitor, catalog, snapshot) || !timeline.isLeader()) {
+      return false;
     }
+    try {
+      note(monitor, MonitorAttempt.begunAfter(lastAttempt(monitor), snapshot));
+      run(monitor, catalog, snapshot);
+      return true;
+    } catch (RuntimeException e) {
+      LOG.warn("The monitor {} could not run, and will be tried again: {}", name, e.toString());
+      MonitorAttempt failed =
+          MonitorAttempt.failed(timeline.time(), Refusals.withoutValues(FurrowException.of(e)));
+      failures.put(name, failed);
+      note(monitor, failed);
+      return false;
+    }
+  }
+
+  private void run(Monitor monitor, Catalog catalog, long snapshot) {
     MonitorDefinition definition = monitor.definition();
     List<MonitorResult> results = new ArrayList<>();
     for (int version : monitor.versions(catalog)) {
@@ -110,18 +187,30 @@ public final class Monitors implements AutoCloseable {
           RollbackReadiness.of(catalog, model, definition.alias(), timeline.time());
       if (rollback.canary() == null && rollback.target() instanceof Integer target) {
         artifact = models.loadEverywhere(model.version(target));
-        rehearsal = rehearsals.rehearse(rollback);
+        rehearsal = rehearse(model, target, rollback);
       }
     }
     int moves = model.alias(definition.alias()).moves().size();
     Command run =
         new Command.RecordMonitorRun(
-            name, monitor.touchedAt(), moves, results, artifact, rehearsal);
+            definition.name(), monitor.touchedAt(), moves, results, artifact, rehearsal, null);
     Futures.await(timeline.submit(Actor.CLUSTER, null, run)).result(Result.Done.class);
+  }
+
+  /** The failure is recorded even if the target's history has yet to be fetched. */
+  private Rehearsal rehearse(Model model, int target, RollbackReadiness rollback) {
+    try {
+      fetchFirst.accept(model, target);
+    } catch (FurrowException lacking) {
+      return new Rehearsal(
+          rollback.version(), target, List.of(), List.of(lacking.getMessage()), List.of());
+    }
+    return rehearsals.rehearse(rollback);
   }
 
   @Override
   public void close() {
     schedule.close();
+    threads.close();
   }
 }

@@ -38,14 +38,14 @@ class SampleTest {
   @Test
   void oneHoldoutAlwaysGivesTheSameFullSample() {
     assertThat(sampleOf(ROWS))
-        .hasSize(Observations.SAMPLE_ROWS)
+        .hasSize(Sample.MOST_ROWS)
         .doesNotHaveDuplicates()
         .isEqualTo(sampleOf(ROWS));
   }
 
   @Test
   void aSmallHoldoutIsKeptWhole() {
-    assertThat(sampleOf(Observations.SAMPLE_ROWS))
-        .isEqualTo(IntStream.range(0, Observations.SAMPLE_ROWS).boxed().toList());
+    assertThat(sampleOf(Sample.MOST_ROWS))
+        .isEqualTo(IntStream.range(0, Sample.MOST_ROWS).boxed().toList());
   }
 }

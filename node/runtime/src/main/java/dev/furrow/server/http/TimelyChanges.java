@@ -1,6 +1,7 @@
 package dev.furrow.server.http;
 
 import dev.furrow.catalog.ClockHistory;
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -27,6 +28,17 @@ public final class TimelyChanges {
   /** Waits for the result, and throws a refusal. */
   public static Result submit(
       Timeline timeline, Request request, @Nullable String key, Command command) {
+    return submitAs(request.actor(), timeline, request, key, command);
+  }
+
+  /** The same for a command that only the cluster may give, on a caller's behalf. */
+  public static Result submitAsCluster(
+      Timeline timeline, Request request, Command.Internal command) {
+    return submitAs(Actor.CLUSTER, timeline, request, null, command);
+  }
+
+  private static Result submitAs(
+      Actor actor, Timeline timeline, Request request, @Nullable String key, Command command) {
     long callers = callersDeadline(request);
     long giveUpAt = System.nanoTime() + TO_REACH_THE_LEADER.toNanos();
     while (true) {
@@ -41,8 +53,7 @@ public final class TimelyChanges {
       // Asked second, so that no freeze can come between the answer and the deadline.
       requireWanted(request);
       try {
-        return Futures.await(timeline.submit(request.actor(), key, command, Math.min(callers, own)))
-            .result();
+        return Futures.await(timeline.submit(actor, key, command, Math.min(callers, own))).result();
       } catch (FurrowException e) {
         // This node's own deadline passes early if the cluster's time has leapt.
         if (e.code() != ErrorCode.EXPIRED || callers <= own) {

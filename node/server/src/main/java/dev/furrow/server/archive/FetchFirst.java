@@ -1,6 +1,7 @@
 package dev.furrow.server.archive;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
@@ -10,6 +11,7 @@ import dev.furrow.net.Transport;
 import dev.furrow.server.node.Addresses;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
@@ -17,6 +19,10 @@ import java.util.concurrent.locks.LockSupport;
 public final class FetchFirst {
   private static final MessageType PREPARE = new MessageType(105, MessageType.Lane.DATA);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A frozen node must not hold up a rollback for long. */
+  private static final Duration ROLLBACK_TIMEOUT = Duration.ofMillis(500);
+
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofMillis(200);
 
@@ -40,16 +46,20 @@ public final class FetchFirst {
                 Thread::startVirtualThread));
   }
 
-  /** Returns at once for a version that is in service. Throws UNAVAILABLE if it takes long. */
+  /**
+   * Returns at once for a version that serves. One that a rollback would bring back may only just
+   * have become so, and need only lack no more than its holder. Throws UNAVAILABLE if it takes
+   * long.
+   */
   public void await(Model model, int version) {
+    Collection<Alias> aliases = model.aliases().values();
     if (timeline.catalog().archive() == null
-        || model.aliases().values().stream()
-            .anyMatch(alias -> alias.inService().anyMatch(kept -> kept == version))) {
+        || aliases.stream().anyMatch(alias -> alias.serving().contains(version))
+        || aliases.stream().anyMatch(alias -> isKeptReady(model, alias, version))) {
       return;
     }
-    byte[] body = new Bytes.Writer().string(model.name()).varint(version).toArray();
     long deadline = System.nanoTime() + PATIENCE.toNanos();
-    for (long lacking = lackingOnNodes(body); lacking > 0; lacking = lackingOnNodes(body)) {
+    for (long lacking; (lacking = lackingOnNodes(model, version, CALL_TIMEOUT)) > 0; ) {
       if (System.nanoTime() - deadline > 0) {
         throw FurrowException.unavailable(
                 "%s version %d reads history that the nodes are still fetching from the archive, with %,d MB to go; try again later, and see `furrow status`"
@@ -60,8 +70,17 @@ public final class FetchFirst {
     }
   }
 
+  private boolean isKeptReady(Model model, Alias alias, int version) {
+    if (alias.inService().noneMatch(kept -> kept == version)) {
+      return false;
+    }
+    long lacking = lackingOnNodes(model, version, ROLLBACK_TIMEOUT);
+    return lacking == 0 || lacking <= lackingOnNodes(model, alias.version(), ROLLBACK_TIMEOUT);
+  }
+
   /** A node that does not answer fetches afterwards, and reads through its cache until then. */
-  private long lackingOnNodes(byte[] body) {
+  private long lackingOnNodes(Model model, int version, Duration timeout) {
+    byte[] body = new Bytes.Writer().string(model.name()).varint(version).toArray();
     Catalog catalog = timeline.catalog();
     return Futures.awaitAll(
             catalog.nodes().stream()
@@ -69,7 +88,7 @@ public final class FetchFirst {
                 .map(
                     node ->
                         transport
-                            .call(Addresses.of(node), PREPARE, body, CALL_TIMEOUT)
+                            .call(Addresses.of(node), PREPARE, body, timeout)
                             .thenApply(reply -> new Bytes.Reader(reply).int64())
                             .exceptionally(_ -> 0L))
                 .toList())

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param entityType also matches the decisions of a model that has no type
  * @param times the decisions' {@code as_of}
  * @param liveCallers only the live traffic of these tokens
+ * @param inputs the only ones to return, since a request may have thousands
  */
 public record DecisionFilter(
     @Nullable String model,
@@ -27,7 +28,8 @@ public record DecisionFilter(
     Set<Decision.Outcome> outcomes,
     TimeRange times,
     @Nullable Set<String> liveCallers,
-    @Nullable Served served)
+    @Nullable Served served,
+    @Nullable Set<String> inputs)
     implements LogSearch.Filter<Decision> {
 
   /** The requests that an alias gave to one version, whether or not it answered them. */
@@ -48,6 +50,11 @@ public record DecisionFilter(
         matches(decision, subjects)
             && !erased.test(decision)
             && (served == null || served.includes(decision, catalog));
+  }
+
+  @Override
+  public Decision trim(Decision decision) {
+    return inputs == null ? decision : decision.withOnlyInputs(inputs);
   }
 
   private boolean matches(Decision decision, Subjects subjects) {

@@ -59,6 +59,7 @@ public final class DecisionRoutes implements RouteGroup {
           outcomes == null || outcomes.isEmpty() ? EnumSet.allOf(Decision.Outcome.class) : outcomes,
           LogSearch.times(from, to),
           null,
+          null,
           null);
     }
   }
@@ -167,7 +168,7 @@ public final class DecisionRoutes implements RouteGroup {
     Catalog catalog = timeline.catalog();
     Set<String> withheldDigests = new HashSet<>();
     decisions.stream()
-        .filter(decision -> decision.reasons() != null)
+        .filter(decision -> decision.reasons() != null && decision.digest() != null)
         .collect(Collectors.groupingBy(decision -> Objects.requireNonNull(decision.digest())))
         .forEach(
             (digest, alike) -> {

@@ -51,6 +51,11 @@ final class LogSearch<T extends Logged, F extends LogSearch.Filter<T>> {
 
     /** For one thread. It leaves the entity and the times to the scan. */
     Predicate<T> matcher(Catalog catalog);
+
+    /** An entry without what its searcher has no use for. */
+    default T trim(T entry) {
+      return entry;
+    }
   }
 
   private record Query<F>(F filter, DecisionId before, int limit, long bytes) {}
@@ -104,8 +109,9 @@ final class LogSearch<T extends Logged, F extends LogSearch.Filter<T>> {
 
   private LogPage<T> searchHere(ShardStore store, Query<F> query) {
     F filter = query.filter();
-    return new ShardSearch<>(
-            logOf(store, filter.entity()),
+    ShardSearch.Log<T> log = logOf(store, filter.entity());
+    return new ShardSearch<T>(
+            (window, visitor) -> log.scan(window, entry -> visitor.test(filter.trim(entry))),
             filter.times().from(),
             filter.matcher(timeline.catalog()),
             query.before(),

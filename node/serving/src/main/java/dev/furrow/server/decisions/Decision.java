@@ -16,9 +16,11 @@ import dev.furrow.store.RowVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One answer or refusal of a scoring request. Feature values are not kept: {@code asOf} replays
@@ -27,7 +29,7 @@ import tools.jackson.databind.JsonNode;
  * @param entities the keys that the request gave of other types than its subject
  * @param asOf for a refusal, when it was refused
  * @param version null, like the digest, for a refusal
- * @param reasons as they were given; null unless the request asked for some
+ * @param reasons as they were given, so none for a refusal; null unless the request asked for some
  * @param caller the name of the token that asked
  * @param floatTypes of the inputs that the caller held as short floats, which a version may refuse
  * @param refusal the error's code and message
@@ -93,6 +95,29 @@ public record Decision(
   private static final TypeReference<List<ReasonCode>> REASONS = new TypeReference<>() {};
 
   public Decision withoutReasons() {
+    return with(null, inputs);
+  }
+
+  /**
+   * With only these inputs. What can be no input's value is emptied, and so is refused as before.
+   */
+  public Decision withOnlyInputs(Set<String> names) {
+    if (inputs == null || !inputs.isContainer()) {
+      return this;
+    }
+    if (inputs.isArray()) {
+      return with(reasons, Json.MAPPER.createArrayNode());
+    }
+    ObjectNode kept = Json.MAPPER.createObjectNode();
+    for (String name : names) {
+      if (inputs.get(name) instanceof JsonNode value) {
+        kept.set(name, value.isContainer() ? kept.arrayNode() : value);
+      }
+    }
+    return with(reasons, kept);
+  }
+
+  private Decision with(@Nullable List<ReasonCode> reasons, @Nullable JsonNode inputs) {
     return new Decision(
         id,
         entity,
@@ -104,7 +129,7 @@ public record Decision(
         version,
         digest,
         score,
-        null,
+        reasons,
         lagMs,
         caller,
         reference,
@@ -115,9 +140,8 @@ public record Decision(
         unknownEntity);
   }
 
-  /** Whether the request itself was at fault. */
-  public boolean wasMalformed() {
-    return refusal != null && refusal.startsWith(ErrorCode.BAD_INPUT.code() + ":");
+  public boolean wasRefusedAs(ErrorCode error) {
+    return refusal != null && refusal.startsWith(error.code() + ":");
   }
 
   @Override

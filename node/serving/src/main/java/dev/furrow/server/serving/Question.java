@@ -9,6 +9,7 @@ import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import dev.furrow.core.Level;
 import dev.furrow.core.ReasonCode;
 import dev.furrow.core.Times;
 import dev.furrow.server.decisions.Decision;
@@ -99,14 +100,14 @@ public record Question(
     return decision(asOf, outcome, version, score, reasons, lagMs, unknownEntity, null);
   }
 
-  Decision refused(long time, FurrowException refusal) {
+  Decision refused(long time, FurrowException refusal, Level level) {
     String why = refusal.code().code() + ": " + refusal.getMessage();
     return decision(
         time,
         Decision.Outcome.REFUSED,
         null,
         null,
-        null,
+        request.reasons() > 0 && level.isAtLeast(Level.V0_5) ? List.of() : null,
         0,
         false,
         why.substring(0, Math.min(why.length(), MAX_REFUSAL_LENGTH)));

@@ -30,6 +30,7 @@ class ShardSearchTest {
           EnumSet.allOf(Decision.Outcome.class),
           TimeRange.ALL,
           null,
+          null,
           null);
 
   private final Random random = new Random(3);

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.furrow.acceptance.Cli;
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.acceptance.ingest.Accounts.Totals;
+import dev.furrow.client.Body;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Reading;
+import dev.furrow.client.Request;
 import dev.furrow.core.Json;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -157,6 +159,29 @@ class RejectMarksTest {
       assertThat(accounts.marked(3)).isEmpty();
       assertThat(accounts.totals(1)).isEqualTo(new Totals(0, 0));
       assertThat(accounts.totals(2)).isEqualTo(new Totals(1, 100));
+    }
+  }
+
+  @Test
+  void aLateAttemptLeavesLaterRejectsAlone() {
+    try (TestTopic topic = KAFKA.topic("retried", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      List<Request> calls =
+          List.of(
+              Request.post("/v1/rejects/discard", Body.json(Map.of("target", accounts.name))),
+              Request.post(
+                  "/v1/rejects/replay",
+                  Body.json(Map.of("target", accounts.name, "overwrite", true))));
+      calls.forEach(call -> accounts.client.send(call).orThrow());
+      topic.send(0, zoneless(event(0)));
+      accounts.awaitCaughtUp();
+      accounts.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+
+      for (Request call : calls) {
+        accounts.client.send(call).orThrow();
+        assertThat(accounts.rejects()).as(call.path()).hasSize(1);
+        assertThat(accounts.marked(1)).containsExactly(0);
+      }
     }
   }
 

@@ -94,6 +94,18 @@ class MonitorsTest extends ModelFixture {
       client.post(
           "/v1/models/watched/versions/" + version + "/gate-runs", Map.of("holdout", holdout));
     }
+    String outsider =
+        client
+            .post("/v1/tokens", Map.of("name", "ads", "team", "ads", "roles", List.of("approver")))
+            .get("token")
+            .asString();
+    try (FurrowClient other = FurrowClient.connect(CLUSTER.nodes().urls().getFirst(), outsider)) {
+      other.post("/v1/models/watched/versions/3/gate-runs", Map.of("holdout", holdout));
+    }
+    assertThat(client.get("/v1/audit?subject=watched").get("entries"))
+        .filteredOn(entry -> entry.get("action").asString().equals("keep_baseline"))
+        .extracting(entry -> entry.get("author").asString())
+        .containsExactly("admin", "admin", "admin");
     awaitStatus("idle");
     client.promote("watched", Promotion.of(1));
     client.promote("watched", Promotion.of(2));

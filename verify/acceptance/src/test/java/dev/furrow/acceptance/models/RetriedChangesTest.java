@@ -60,6 +60,16 @@ class RetriedChangesTest {
         () -> admin.client().register(MODEL.formatted("loans")));
   }
 
+  @Test
+  void aGateRunIsRecordedOnce() {
+    admin.apply("gates: [{model: measured, team: cards, checks: {shadow: {}}}]");
+    owner.register(MODEL.formatted("cards").replace("handed", "measured"));
+    Request run = Request.post("/v1/models/measured/versions/1/gate-runs", Body.json(Map.of()));
+    JsonNode first = owner.send(run).orThrow().json().get("results");
+
+    assertThat(owner.send(run).orThrow().json().get("results")).hasSize(1).isEqualTo(first);
+  }
+
   private static void assertRetryGetsTheFirstAnswer(Request change, Runnable meanwhile) {
     Request once = change.withIdempotencyKey(change.path());
     JsonNode first = owner.send(once).orThrow().json();
