@@ -35,5 +35,9 @@
       <groupId>com.squareup.wire</groupId>
       <artifactId>wire-schema-jvm</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.furrow</groupId>
+      <artifactId>furrow-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

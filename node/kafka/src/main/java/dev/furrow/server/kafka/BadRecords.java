@@ -64,7 +64,9 @@ final class BadRecords {
     Provenance source = Provenances.of(record, context.topic().identity(), watermark, now);
     Reject reject = Reject.of(record, source, reason);
     bytes += reject.value().length + reject.reason().length();
-    rejects.add(isNoRow(record) ? reject : mark(reject, record, now));
+    if ((isNoRow(record) ? reject : mark(reject, record, now)) instanceof Reject filing) {
+      rejects.add(filing);
+    }
   }
 
   private boolean isNoRow(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
@@ -73,8 +75,12 @@ final class BadRecords {
         || (record.key() == null && (value == null || !value.hasRemaining()));
   }
 
-  /** Returns the reject as it is to be filed. */
-  private Reject mark(Reject reject, ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
+  /**
+   * Returns the reject as it is to be filed, or null if that falls to whoever feeds its entity's
+   * shard.
+   */
+  private @Nullable Reject mark(
+      Reject reject, ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
     long watermark = place.watermark(record.partition());
     RejectMark mark = context.decoder().tracer().trace(reject, record.value(), watermark, now);
     // A view serves a row of any age.
@@ -86,6 +92,7 @@ final class BadRecords {
       return reject;
     }
     countGood(record);
+    context.checkPlace(mark.entity(), record.partition());
     long completeFrom =
         Objects.requireNonNull(context.assignment().table().stream()).completeFrom();
     boolean isDatedWithin =
@@ -95,8 +102,9 @@ final class BadRecords {
     }
     if (feeds.of(mark.entity().hash(), record) instanceof ShardFeed feed) {
       feed.mark(mark, reject.provenance().key());
+      return reject.markedBy(mark);
     }
-    return reject.markedBy(mark);
+    return null;
   }
 
   /** Whether it may be meant for a stored row, which may have any time. */

@@ -2,6 +2,7 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -37,6 +38,9 @@ final class Bookmarks implements AutoCloseable {
 
   private final long[] offsets;
   private final int[] epochs;
+  private final int[] prints;
+  private final Continuity continuity;
+  private boolean isInTouch = true;
 
   /** The epochs of the last leaders that were asked, and agreed, that their logs lead here. */
   private final int[] askedLeaders;
@@ -60,6 +64,8 @@ final class Bookmarks implements AutoCloseable {
     Arrays.fill(offsets, Long.MAX_VALUE);
     epochs = new int[offsets.length];
     Arrays.fill(epochs, Position.NO_EPOCH);
+    prints = new int[offsets.length];
+    continuity = new Continuity(context.sampler());
     askedLeaders = epochs.clone();
     agreedLeaders = epochs.clone();
   }
@@ -101,6 +107,13 @@ final class Bookmarks implements AutoCloseable {
     return epochs;
   }
 
+  /** A node of level 4 would take it for part of the epoch. */
+  int print(int partition) {
+    return context.assignment().level().isAtLeast(Level.V0_5)
+        ? prints[partition]
+        : Position.NO_PRINT;
+  }
+
   /** How many records the broker had beyond here, when it last said. */
   long backlog() {
     return partitions.stream()
@@ -109,6 +122,7 @@ final class Bookmarks implements AutoCloseable {
   }
 
   void stepBackTo(int partition, Position position) {
+    continuity.doubt(partition, position);
     if (!partitions.contains(partition)) {
       partitions.add(partition);
       assign();
@@ -133,6 +147,18 @@ final class Bookmarks implements AutoCloseable {
 
   /** Call this before taking the record. */
   void reach(ConsumerRecord<?, ?> record, long now) {
+    if (continuity.isBrokenBefore(record)) {
+      // Nobody can say where the logs part.
+      context
+          .destination()
+          .lose(
+              new Loss(
+                  Gap.Cause.TRUNCATION,
+                  record.partition(),
+                  record.offset(),
+                  Times.BEGINNING,
+                  Times.NEVER));
+    }
     if (record.offset() != offsets[record.partition()]) {
       crossHole(
           record.partition(),
@@ -161,6 +187,7 @@ final class Bookmarks implements AutoCloseable {
   void pass(ConsumerRecord<?, ?> record) {
     offsets[record.partition()] = record.offset() + 1;
     epochs[record.partition()] = epochOf(record);
+    prints[record.partition()] = Continuity.printOf(record);
   }
 
   /** Transaction markers and aborted records take offsets too. */
@@ -172,6 +199,9 @@ final class Bookmarks implements AutoCloseable {
               // An empty fetch names no epoch, and without ours a truncation would go unseen.
               if (next.offset() != offsets[at.partition()]) {
                 crossHole(at.partition(), offsets[at.partition()], next.offset(), Times.NEVER, now);
+                prints[at.partition()] =
+                    Continuity.printAfterHole(
+                        prints[at.partition()], next.offset() - offsets[at.partition()]);
                 offsets[at.partition()] = next.offset();
                 epochs[at.partition()] = Position.of(next).epoch();
               }
@@ -183,7 +213,12 @@ final class Bookmarks implements AutoCloseable {
    * between polls.
    */
   void checkLeaders() {
+    boolean wasInTouch = isInTouch;
+    isInTouch = context.watch().isSameTopic();
     for (int partition : partitions) {
+      if (wasInTouch && !isInTouch) {
+        continuity.doubt(partition, position(partition));
+      }
       Position end = context.watch().confirmations().end(partition);
       if (end == null) {
         continue;
@@ -311,6 +346,7 @@ final class Bookmarks implements AutoCloseable {
 
   private void recordTruncation(int partition, long fork, long nextWrittenAt) {
     context.watch().requireSameTopic();
+    continuity.forget(partition);
     // A shard that was left behind may lack everything after the fork.
     long since = Math.min(watermark(partition), context.sampler().timeBefore(partition, fork));
     context
@@ -319,6 +355,9 @@ final class Bookmarks implements AutoCloseable {
   }
 
   private void crossHole(int partition, long from, long to, long nextWrittenAt, long now) {
+    if (PinnedConsumer.sawTransactions(consumer, partition, from, to)) {
+      return;
+    }
     boolean leavesLast =
         context.assignment().table().kind() == Table.Kind.STORED_VIEW
             && !mayLackTombstone(watermark(partition), now);
@@ -349,13 +388,14 @@ final class Bookmarks implements AutoCloseable {
   private void moveTo(int partition, Position position) {
     offsets[partition] = position.offset();
     epochs[partition] = position.epoch();
+    prints[partition] = position.print();
     askedLeaders[partition] = Position.NO_EPOCH;
     agreedLeaders[partition] = Position.NO_EPOCH;
     consumer.seek(named(partition), position.forSeek());
   }
 
   private Position position(int partition) {
-    return new Position(offsets[partition], epochs[partition]);
+    return new Position(offsets[partition], epochs[partition], prints[partition]);
   }
 
   private static int epochOf(ConsumerRecord<?, ?> record) {

@@ -5,7 +5,9 @@ import java.util.Iterator;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.CompletedFetch;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Kafka's consumer allocates whatever size a packed record claims, and a megabyte can claim two
@@ -17,15 +19,19 @@ final class BoundedBatches extends ConcurrentLinkedQueue<CompletedFetch> {
   /** One is enough, since the consumer finishes or drops a fetch before it begins the next. */
   private final transient Unpacker unpacker;
 
-  private BoundedBatches(Unpacker unpacker) {
+  private final transient TransactionOffsets transactions;
+
+  private BoundedBatches(Unpacker unpacker, TransactionOffsets transactions) {
+    this.transactions = transactions;
     this.unpacker = unpacker;
   }
 
-  static void install(KafkaConsumer<?, ?> consumer, Unpacker unpacker) {
+  static void install(
+      KafkaConsumer<?, ?> consumer, Unpacker unpacker, TransactionOffsets transactions) {
     Innards.set(
         Innards.get(consumer, "delegate", "fetcher", "fetchBuffer"),
         "completedFetches",
-        new BoundedBatches(unpacker));
+        new BoundedBatches(unpacker, transactions));
   }
 
   @Override
@@ -36,6 +42,7 @@ final class BoundedBatches extends ConcurrentLinkedQueue<CompletedFetch> {
 
   private void bound(CompletedFetch fetch) {
     Iterator<?> batches = (Iterator<?>) Innards.get(fetch, "batches");
+    int partition = ((TopicPartition) Innards.get(fetch, "partition")).partition();
     Iterator<Object> bounded =
         new Iterator<>() {
           private boolean isWithinBatch;
@@ -49,6 +56,7 @@ final class BoundedBatches extends ConcurrentLinkedQueue<CompletedFetch> {
           public Object next() {
             if (!isWithinBatch) {
               Object next = batches.next();
+              transactions.note(partition, (RecordBatch) next);
               if (!(next instanceof DefaultRecordBatch batch) || !batch.isCompressed()) {
                 return next;
               }

@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -38,6 +37,15 @@ final class Cursor implements AutoCloseable {
       ReaderStatus status) {
     Topic topic() {
       return watch.topic();
+    }
+
+    /** For every record whose entity can be read. */
+    void checkPlace(EntityKey entity, int partition) {
+      if (assignment.kafka().keyedByEntity()
+          && !assignment.kafka().hasRanges()
+          && Watermarks.partitionOf(entity, topic().partitionCount()) != partition) {
+        status.noteMisKeying();
+      }
     }
   }
 
@@ -140,8 +148,7 @@ final class Cursor implements AutoCloseable {
       throw new IllegalStateException("a feed whose round has not ended would take its rows twice");
     }
     for (int partition : feed.partitions()) {
-      place.stepBackTo(
-          partition, new Position(feed.nextOffsets()[partition], feed.epoch(partition)));
+      place.stepBackTo(partition, feed.position(partition));
     }
     feeds.add(feed);
     byShard[feed.shard()] = feed;
@@ -152,19 +159,21 @@ final class Cursor implements AutoCloseable {
     }
   }
 
-  /** Moves every feed's writes along, and drops the broken feeds, naming their shards. */
-  void pump(IntConsumer brokenShards) {
+  /** Moves every feed's writes along, and drops the broken feeds. Returns those. */
+  List<ShardFeed> pump() {
+    List<ShardFeed> broken = new ArrayList<>();
     long nanos = System.nanoTime();
     for (ShardFeed feed : feeds) {
       feed.pump(nanos);
       if (feed.isBroken()) {
         byShard[feed.shard()] = null;
-        brokenShards.accept(feed.shard());
+        broken.add(feed);
       }
     }
     if (feeds.removeIf(ShardFeed::isBroken)) {
       place.dropUnfed();
     }
+    return broken;
   }
 
   /** How many records the broker had beyond this cursor, when it last said. */
@@ -280,9 +289,12 @@ final class Cursor implements AutoCloseable {
       }
       if (value == null) {
         // Debezium sends a tombstone after each deletion, only for compaction's sake.
-        return isKeyOf(record, deletedKeys)
-            ? null
-            : context.decoder().tombstone(record, hasOtherKeys(record.partition()), now);
+        if (isKeyOf(record, deletedKeys)) {
+          return null;
+        }
+        Row nulls = context.decoder().tombstone(record, hasOtherKeys(record.partition()), now);
+        context.checkPlace(nulls.entityKey(), record.partition());
+        return nulls;
       }
       rejectedKeys[record.partition()] = null;
       deletedKeys[record.partition()] = null;
@@ -351,10 +363,7 @@ final class Cursor implements AutoCloseable {
     if (otherKeys.get(partition) && record.key() != null && !context.destination().hasOtherKeys()) {
       context.destination().noteOtherKey();
     }
-    if (!context.assignment().kafka().hasRanges()
-        && Watermarks.partitionOf(row.entityKey(), topic.partitionCount()) != partition) {
-      context.status().noteMisKeying();
-    }
+    context.checkPlace(row.entityKey(), partition);
   }
 
   private static boolean isKeyedBy(Row row, ConsumerRecord<ByteBuffer, ByteBuffer> record) {

@@ -63,7 +63,7 @@ final class FeedOpener {
     for (int partition : topic.own()) {
       long offset = stored.offsets()[partition];
       long lineage = stored.lineages()[partition];
-      Position position = new Position(Topic.offsetOf(offset), Topic.epochOf(lineage));
+      Position position = Topic.positionOf(offset, lineage);
       if (!resumes(topic, offset)) {
         TopicWatch.Start start = Objects.requireNonNull(starts.get(partition));
         // Reading a record again would undo whatever has corrected it since.

@@ -1,7 +1,6 @@
 package dev.furrow.server.kafka;
 
 import java.time.Duration;
-import java.util.BitSet;
 
 /**
  * Tells why a consumer was given nothing for some offsets: transactions took them, or compaction
@@ -12,8 +11,7 @@ final class Holes {
 
   private final TopicFacts watch;
   private final LogSampler sampler;
-  private final BitSet transactional = new BitSet();
-  private TopicFacts.Cleanup cleanup = TopicFacts.Cleanup.UNKNOWN;
+
   private Duration tombstoneLife = Duration.ZERO;
   private long askedAt = System.nanoTime() - MEMORY_NANOS;
 
@@ -29,25 +27,12 @@ final class Holes {
   }
 
   boolean isCompaction(int partition, long from, long to) {
-    refresh();
-    // Every commit leaves a hole, and a look at each would slow the reading.
-    if (cleanup == TopicFacts.Cleanup.DELETE && transactional.get(partition)) {
-      return false;
-    }
-    // Compaction keeps a producer's last batch even when it is empty, and that looks like a marker.
-    if (!sampler.holdsAll(partition, from, to)
-        || (cleanup == TopicFacts.Cleanup.COMPACT
-            && !transactional.get(partition)
-            && !watch.hasTransactions(partition))) {
-      return true;
-    }
-    transactional.set(partition);
-    return false;
+    return !sampler.holdsAll(partition, from, to);
   }
 
   private void refresh() {
     if (System.nanoTime() - askedAt >= MEMORY_NANOS) {
-      cleanup = watch.cleanup();
+
       tombstoneLife = watch.tombstoneLife();
       askedAt = System.nanoTime();
     }

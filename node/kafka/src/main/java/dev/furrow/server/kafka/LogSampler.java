@@ -91,11 +91,12 @@ final class LogSampler implements AutoCloseable {
     return record == null || record.offset() > offset ? null : record;
   }
 
-  /** Whether each of these offsets holds a record, or could be a transaction's marker. */
+  /** Whether each of these offsets holds a record, or a transaction's marker. */
   boolean holdsAll(int partition, long from, long to) {
     for (long next = from; next < to; ) {
       Batch batch = batchAt(partition, next);
-      if (batch.nextOffset() - next != Math.max(1, batch.records())) {
+      if (batch.nextOffset() - next != batch.records()
+          && !PinnedConsumer.sawTransactions(consumer(), partition, next, batch.nextOffset())) {
         return false;
       }
       next = batch.nextOffset();

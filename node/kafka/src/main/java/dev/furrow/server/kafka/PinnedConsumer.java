@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.Uuid;
@@ -21,6 +22,7 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
   private final PollRoom room;
   private final Fetches fetches = new Fetches(System::nanoTime);
   private final Unpacker unpacker = new Unpacker();
+  private final TransactionOffsets transactions = new TransactionOffsets();
   private volatile boolean isRecreated;
 
   PinnedConsumer(Map<String, Object> settings, Topic topic) {
@@ -31,7 +33,7 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
     super(settings, room, room);
     this.room = room;
     fetches.install(this);
-    BoundedBatches.install(this, unpacker);
+    BoundedBatches.install(this, unpacker, transactions);
     BoundedChannels.install(this, "delegate", "client", "client", "selector");
     Metadata metadata = (Metadata) Innards.get(this, "delegate", "metadata");
     metadata.addClusterUpdateListener(
@@ -48,6 +50,12 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
     return fetches;
   }
 
+  /** Whether a consumer's last poll has shown that transactions took all these offsets. */
+  static boolean sawTransactions(Consumer<?, ?> consumer, int partition, long from, long to) {
+    return consumer instanceof PinnedConsumer pinned
+        && pinned.transactions.cover(partition, from, to);
+  }
+
   static FurrowException recreated() {
     return FurrowException.unavailable("the topic was recreated");
   }
@@ -55,6 +63,7 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
   @Override
   public ConsumerRecords<ByteBuffer, ByteBuffer> poll(Duration wait) {
     room.clear();
+    transactions.forgetOld();
     try {
       return super.poll(wait);
     } finally {

@@ -10,9 +10,16 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  *
  * @param offset the next to read
  * @param epoch that of the leader that wrote the record before it
+ * @param print a few bits of that record, for {@link Continuity}
  */
-record Position(long offset, int epoch) {
+record Position(long offset, int epoch, int print) {
   static final int NO_EPOCH = -1;
+  static final int NO_PRINT = 0;
+  static final int PRINT_BITS = 11;
+
+  Position(long offset, int epoch) {
+    this(offset, epoch, NO_PRINT);
+  }
 
   static Position of(OffsetAndMetadata at) {
     return new Position(at.offset(), at.leaderEpoch().orElse(NO_EPOCH));

@@ -6,6 +6,7 @@ import dev.furrow.core.Micros;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
@@ -105,6 +106,19 @@ final class Quarantine {
     return write(shard, tableId, rejects, Row::retract);
   }
 
+  /** Removes them for good, though a shard that catches up may have them filed again. */
+  CompletableFuture<Receipt> discard(int shard, int tableId, List<Reject> rejects) {
+    RowBatch.Builder rows = RowBatch.builder(Reject.SCHEMA);
+    EntityKey drawer = drawer(tableId, shard);
+    for (Reject reject : rejects) {
+      rows.add(reject.discarded().toRow(drawer));
+      if (reject.isDeletion()) {
+        rows.add(reject.discarded().toRow(drawer(deletionsOf(tableId), shard)));
+      }
+    }
+    return write(shard, tableId, rejects, Row::retract, rows);
+  }
+
   private CompletableFuture<Receipt> storeFrom(
       int place, int attempts, int tableId, List<Reject> rejects) {
     CompletableFuture<Receipt> attempt =
@@ -126,8 +140,16 @@ final class Quarantine {
 
   private CompletableFuture<Receipt> write(
       int shard, int tableId, List<Reject> rejects, UnaryOperator<Row> finish) {
+    return write(shard, tableId, rejects, finish, RowBatch.builder(Reject.SCHEMA));
+  }
+
+  private CompletableFuture<Receipt> write(
+      int shard,
+      int tableId,
+      List<Reject> rejects,
+      UnaryOperator<Row> finish,
+      RowBatch.Builder rows) {
     EntityKey drawer = drawer(tableId, shard);
-    RowBatch.Builder rows = RowBatch.builder(Reject.SCHEMA);
     for (Reject reject : rejects) {
       rows.add(finish.apply(reject.cutTo(DRAWER_BYTES).toRow(drawer)));
       if (reject.isDeletion()) {
@@ -203,6 +225,7 @@ final class Quarantine {
       ShardStore store, Sight sight, EntityKey key, TimeRange range, Predicate<Reject> visitor) {
     RowVersion[] first = {null};
     Set<Reject.MarkPlace> marks = new HashSet<>();
+    List<Provenance> discarded = new ArrayList<>();
     store.history(
         TableSchema.REJECTS_ID,
         key,
@@ -215,11 +238,17 @@ final class Quarantine {
               || !first[0].id().equals(row.id())) {
             first[0] = row;
             marks.clear();
+            discarded.clear();
           }
           Reject.markOf(row).forEach(marks::add);
-          return row.standing() != RowVersion.Standing.CURRENT
-              || row.retraction()
-              || visitor.test(Reject.of(row, first[0].acceptedAt(), marks));
+          if (!row.retraction() && Reject.isDiscard(row)) {
+            discarded.add(Reject.of(row, row.acceptedAt(), marks).provenance());
+          }
+          if (row.standing() != RowVersion.Standing.CURRENT || row.retraction()) {
+            return true;
+          }
+          Reject reject = Reject.of(row, first[0].acceptedAt(), marks);
+          return discarded.stream().anyMatch(reject::isOfRecord) || visitor.test(reject);
         });
   }
 }

@@ -52,6 +52,9 @@ record Reject(
           .thenComparingInt(Reject::partition)
           .thenComparingLong(Reject::offset);
 
+  /** The reason in the filing that goes just before a discard's removal. */
+  private static final String DISCARDED = "discarded";
+
   /** Starts the reason of a record that was meant to delete a row. */
   static final String DELETION = "a deletion was not applied: ";
 
@@ -222,6 +225,30 @@ record Reject(
         .map(
             mark ->
                 RejectMark.retraction(EntityKey.of(mark.entity()), mark.time(), markId(tableId)));
+  }
+
+  static boolean isDiscard(RowVersion filing) {
+    return DISCARDED.equals(filing.value(3));
+  }
+
+  /** It names nobody, so no erasure need find it. */
+  Reject discarded() {
+    Provenance place =
+        new Provenance(
+            Provenance.Kind.ROW,
+            provenance.topic(),
+            partition(),
+            provenance.epoch(),
+            offset(),
+            time,
+            Provenance.NO_KEY);
+    return new Reject(
+        time, topic, place, DISCARDED, 0, new byte[0], firstFiledAt, filedAt, Set.of());
+  }
+
+  /** A truncated or recreated topic may give another record the same time and offset. */
+  boolean isOfRecord(Provenance other) {
+    return Provenance.BY_PARTITION.compare(provenance, other) == 0;
   }
 
   /** The same with at most {@code bytes} of its value. */

@@ -91,6 +91,10 @@ final class RejectPages {
     change(rejects, (shard, own) -> quarantine.remove(shard, tableId, own));
   }
 
+  void discard(Collection<Reject> rejects) {
+    change(rejects, (shard, own) -> quarantine.discard(shard, tableId, own));
+  }
+
   /** Replaces some of the last page likewise. */
   void fileAgain(Collection<Reject> rejects) {
     change(rejects, (shard, own) -> quarantine.fileAgain(shard, tableId, own));

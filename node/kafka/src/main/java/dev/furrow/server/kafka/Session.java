@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.StreamBeat;
@@ -128,7 +129,11 @@ final class Session implements AutoCloseable {
         cursor.endRound();
       }
     }
-    shards.together(() -> cursors.forEach(cursor -> cursor.pump(this::open)));
+    shards.together(
+        () ->
+            cursors.forEach(
+                cursor ->
+                    cursor.pump().forEach(feed -> open(feed.shard(), feed.hasUnstoredRows()))));
     context.status().undeclared(context.decoder().undeclared());
     long now = System.nanoTime();
     stirredAt = taken > 0 || !isSteady() || !opened.isEmpty() ? now : stirredAt;
@@ -333,6 +338,14 @@ final class Session implements AutoCloseable {
   }
 
   private void open(int shard) {
+    open(shard, /* needsRoom= */ false);
+  }
+
+  /**
+   * @param needsRoom whether rows are waiting. To read them in vain would file their bad records
+   *     each time.
+   */
+  private void open(int shard, boolean needsRoom) {
     String subject = "shard " + shard;
     var part =
         new ShardFeed.Part(shard, recipients.partOf(context.topic(), map, shard), fed.size());
@@ -340,6 +353,10 @@ final class Session implements AutoCloseable {
         () -> {
           while (!closed && map.has(shard)) {
             try {
+              Catalog catalog = timeline.catalog();
+              if (needsRoom && catalog.lacksRoom(catalog.placement(shard), DiskRoom.LOW)) {
+                throw FurrowException.unavailable("its disks have no room");
+              }
               opened.add(context.destination().open(part));
               break;
             } catch (RuntimeException e) {

@@ -69,6 +69,7 @@ final class ShardFeed {
     private final long[] next;
 
     private final int[] epochs;
+    private final int[] prints;
     private final BitSet foundByTime = new BitSet();
     private final BitSet taken = new BitSet();
     private boolean wereCleared;
@@ -78,6 +79,7 @@ final class ShardFeed {
       markedWatermark = new long[count];
       next = new long[count];
       epochs = new int[count];
+      prints = new int[count];
     }
 
     /** Says that the partition starts at the first record that the broker found for a time. */
@@ -95,6 +97,7 @@ final class ShardFeed {
       markedWatermark[partition] = watermark;
       next[partition] = start.offset();
       epochs[partition] = start.epoch();
+      prints[partition] = start.print();
     }
   }
 
@@ -207,6 +210,10 @@ final class ShardFeed {
     return lanes.epochs[partition];
   }
 
+  Position position(int partition) {
+    return new Position(lanes.next[partition], epoch(partition), lanes.prints[partition]);
+  }
+
   long watermark(int partition) {
     return lanes.markedWatermark[partition];
   }
@@ -223,6 +230,7 @@ final class ShardFeed {
     if (fork.offset() <= lanes.next[partition]) {
       lanes.next[partition] = fork.offset();
       lanes.epochs[partition] = fork.epoch();
+      lanes.prints[partition] = fork.print();
       altered.set(partition);
     }
   }
@@ -263,6 +271,7 @@ final class ShardFeed {
       if (place.offsets()[partition] > lanes.next[partition]) {
         lanes.next[partition] = place.offsets()[partition];
         lanes.epochs[partition] = place.epochs()[partition];
+        lanes.prints[partition] = place.print(partition);
       }
     }
     if (rows.size() == 0 && !rejectMarks.hasChanges() && nanos - writtenAt < markNanos) {
@@ -275,7 +284,7 @@ final class ShardFeed {
       long watermark = Math.max(watermarks[partition], watermark(partition));
 
       if (to != from || watermark > watermark(partition) || altered.get(partition)) {
-        int epoch = epoch(partition);
+        int epoch = Topic.epochWithPrint(epoch(partition), lanes.prints[partition]);
         long lineage = clears ? topic.clearedLineage(epoch) : topic.lineage(epoch);
         marks.add(new Mark(partition, topic.partitionCount(), from, to, watermark, lineage));
         lanes.marked[partition] = to;
@@ -307,7 +316,7 @@ final class ShardFeed {
     while (!broken && !sent.isEmpty() && sent.getFirst().receipt().isDone()) {
       Sent first = sent.removeFirst();
       broken = first.receipt().isCompletedExceptionally() || !first.receipt().join().applied();
-      unconfirmedBytes -= first.bytes();
+      unconfirmedBytes -= broken ? 0 : first.bytes();
       isCleared = clears && !broken && first.since() - clearsSince >= 0;
       if (first.hasMarks()) {
         rejectMarks.confirmOldest();
@@ -340,6 +349,10 @@ final class ShardFeed {
 
   boolean isFull() {
     return unconfirmedBytes > mostBytes || waiting.size() + sent.size() > MOST_WRITES;
+  }
+
+  boolean hasUnstoredRows() {
+    return unconfirmedBytes > 0;
   }
 
   boolean isBroken() {

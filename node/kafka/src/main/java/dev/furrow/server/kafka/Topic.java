@@ -32,6 +32,13 @@ record Topic(Uuid id, long tag, int identity, int partitionCount, List<Integer> 
 
   private static final int COUNT_SHIFT = 48;
 
+  /**
+   * With this bit of a lineage's epoch, the epoch is short, and a position's print lies above it.
+   */
+  private static final int PRINTED = 1 << 23;
+
+  private static final int SHORT_EPOCH_BITS = 23 - Position.PRINT_BITS;
+
   /** What release 0.2.0 stored in place of an offset, for a partition that it saw truncated. */
   static final long TRUNCATED = OFFSET_MASK;
 
@@ -86,9 +93,24 @@ record Topic(Uuid id, long tag, int identity, int partitionCount, List<Integer> 
     return areOfOneTopic(lineage, identity);
   }
 
+  /** What takes the epoch's place in a lineage. */
+  static int epochWithPrint(int epoch, int print) {
+    boolean fits = print != Position.NO_PRINT && (epoch + 1) >>> SHORT_EPOCH_BITS == 0;
+    return fits ? PRINTED + (print << SHORT_EPOCH_BITS) + epoch : epoch;
+  }
+
+  static Position positionOf(long stored, long lineage) {
+    long bits =
+        (lineage < CLEARED ? lineage : lineage & ((1L << COUNT_SHIFT) - 1)) >>> IDENTITY_BITS;
+    if (bits / PRINTED != 1) {
+      return new Position(offsetOf(stored), (int) (bits - 1));
+    }
+    int epoch = (int) (bits % (1 << SHORT_EPOCH_BITS)) - 1;
+    return new Position(offsetOf(stored), epoch, (int) (bits - PRINTED) >>> SHORT_EPOCH_BITS);
+  }
+
   static int epochOf(long lineage) {
-    long plain = lineage < CLEARED ? lineage : lineage & ((1L << COUNT_SHIFT) - 1);
-    return (int) ((plain >>> IDENTITY_BITS) - 1);
+    return positionOf(0, lineage).epoch();
   }
 
   static long offsetOf(long stored) {

@@ -4,12 +4,6 @@ import java.time.Duration;
 
 /** What the brokers tell a reader about its topic, apart from the records. */
 interface TopicFacts {
-  /** A topic's {@code cleanup.policy}, which the account may not be allowed to see. */
-  enum Cleanup {
-    DELETE,
-    COMPACT,
-    UNKNOWN
-  }
 
   Topic topic();
 
@@ -23,14 +17,8 @@ interface TopicFacts {
   /** Waits for the broker. To a consumer, a recreated topic looks like a truncated one. */
   void requireSameTopic();
 
-  /** Waits for the broker. */
-  Cleanup cleanup();
-
   /** How long compaction keeps a tombstone; Kafka's default if the broker does not say. Waits. */
   Duration tombstoneLife();
-
-  /** Whether the broker remembers a producer that has ended a transaction there; waits. */
-  boolean hasTransactions(int partition);
 
   /** A time by which the partition was seen to have reached an offset, or {@code Times.NEVER}. */
   long reachedBy(int partition, long offset);

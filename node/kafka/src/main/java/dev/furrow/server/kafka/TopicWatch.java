@@ -145,15 +145,6 @@ final class TopicWatch implements TopicFacts, AutoCloseable {
   }
 
   @Override
-  public Cleanup cleanup() {
-    String policy = setting("cleanup.policy");
-    if (policy == null) {
-      return Cleanup.UNKNOWN;
-    }
-    return policy.contains("compact") ? Cleanup.COMPACT : Cleanup.DELETE;
-  }
-
-  @Override
   public Duration tombstoneLife() {
     String millis = setting("delete.retention.ms");
     return millis == null ? Duration.ofDays(1) : Duration.ofMillis(Long.parseLong(millis));
@@ -168,19 +159,6 @@ final class TopicWatch implements TopicFacts, AutoCloseable {
       return entry == null ? null : entry.value();
     } catch (FurrowException e) {
       return null;
-    }
-  }
-
-  @Override
-  public boolean hasTransactions(int partition) {
-    TopicPartition at = assignment.topicPartition(partition);
-    try {
-      return Futures.await(admin.describeProducers(List.of(at)).partitionResult(at))
-          .activeProducers()
-          .stream()
-          .anyMatch(producer -> producer.coordinatorEpoch().isPresent());
-    } catch (FurrowException e) {
-      return false;
     }
   }
 

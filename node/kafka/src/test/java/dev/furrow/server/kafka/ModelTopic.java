@@ -56,7 +56,23 @@ final class ModelTopic {
   }
 
   void send(String key, @Nullable String value, long timestamp) {
-    Log log = logs.get(Utils.toPositive(Utils.murmur2(key.getBytes(UTF_8))) % logs.size());
+    append(0, key, value, timestamp);
+  }
+
+  void misplace(String key, @Nullable String value, long timestamp) {
+    append(1, key, value, timestamp);
+  }
+
+  /** As if the broker were put back from a snapshot of its start. */
+  void empty() {
+    logs.replaceAll(_ -> new Log());
+  }
+
+  private void append(long shift, String key, @Nullable String value, long timestamp) {
+    Log log =
+        logs.get(
+            Math.floorMod(
+                Utils.toPositive(Utils.murmur2(key.getBytes(UTF_8))) + shift, logs.size()));
     log.entries.put(log.end++, new Entry(key, value, timestamp / Times.MILLISECOND));
   }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.fail;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
@@ -93,6 +92,7 @@ final class OneShardNode implements AutoCloseable {
   private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private final Evaluator evaluator = new Evaluator(Reader.waiting());
   private final Map<Integer, Mark> marks = new HashMap<>();
+  private final ReaderStatus status = new ReaderStatus("test");
   private final ModelTopic topic;
   private final Random random;
   private final ShardStore store;
@@ -178,6 +178,30 @@ final class OneShardNode implements AutoCloseable {
 
   /** Reads one round of so many polls. Returns whether the last found no more. */
   boolean read(int polls) {
+    Cursor reader = take(polls);
+    assertThat(reader.pump()).as("broken feeds").isEmpty();
+    long[] next = reader.feeds().getFirst().nextOffsets();
+    return IntStream.range(0, next.length).allMatch(at -> next[at] == topic.end(at));
+  }
+
+  /** The bad records are filed, but the shard gets nothing. */
+  void readAndCrash() {
+    take(topic.partitions());
+    restartReader();
+  }
+
+  boolean hasSeenMisKeying() {
+    return status.sawMisKeying();
+  }
+
+  int discard() {
+    RejectPages pages = new RejectPages(quarantine, table().id(), now());
+    List<Reject> all = pages.nextPage();
+    pages.discard(all);
+    return all.size();
+  }
+
+  private Cursor take(int polls) {
     Cursor reader = cursor == null ? open() : cursor;
     cursor = reader;
     for (int partition = 0; partition < topic.partitions(); partition++) {
@@ -191,9 +215,7 @@ final class OneShardNode implements AutoCloseable {
       assertThat(reader.lostRejects()).isFalse();
       LockSupport.parkNanos(20_000);
     }
-    reader.pump(_ -> fail("the shard turned a write down"));
-    long[] next = reader.feeds().getFirst().nextOffsets();
-    return IntStream.range(0, next.length).allMatch(at -> next[at] == topic.end(at));
+    return reader;
   }
 
   /** Then closes the rejects' gaps if none is left, as the guide says to. */
@@ -253,9 +275,9 @@ final class OneShardNode implements AutoCloseable {
                   case "topic" -> described;
                   case "confirmations" -> confirmations;
                   case "isSameTopic", "requireSameTopic" -> true;
-                  case "cleanup" -> TopicFacts.Cleanup.COMPACT;
+
                   case "tombstoneLife" -> Duration.ofDays(1);
-                  case "hasTransactions" -> false;
+
                   case "reachedBy" -> Times.NEVER;
                   case "oldest" -> new Position(topic.start((int) arguments[0]), 0);
                   default -> throw new UnsupportedOperationException(method.getName());
@@ -269,7 +291,7 @@ final class OneShardNode implements AutoCloseable {
             sampler,
             new Holes(facts, sampler),
             new Storing(timeline, meters, assignment, null, null, quarantine),
-            new ReaderStatus(table().name()));
+            status);
     Cursor opened =
         new Cursor(context, topic.consumer(random, 6), new Fetches(() -> 0), ShardMap.of(1));
     ShardFeed.Lanes lanes = new ShardFeed.Lanes(topic.partitions());
@@ -278,7 +300,7 @@ final class OneShardNode implements AutoCloseable {
         lanes.set(
             partition,
             last.toOffset(),
-            new Position(Topic.offsetOf(last.toOffset()), 0),
+            Topic.positionOf(last.toOffset(), last.lineage()),
             last.watermark());
       } else {
         lanes.set(partition, Mark.NO_OFFSET, new Position(0, 0), Times.BEGINNING);

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +51,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** However records go missing from a topic, no count passes as whole without them. */
@@ -219,6 +222,45 @@ class KafkaGapsTest {
   void compactionIsNoGapForAViewThatIsBackInTimeForItsTombstones() {
     assertThat(valueDeletedWhileAway("mindful", "3600000", 2).status())
         .isEqualTo(Reading.Status.MISSING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transactionsHideNoCompaction(boolean isProducersLast) {
+    try (TestTopic topic = new TestTopic(broker, "masked_" + isProducersLast, 1);
+        KafkaProducer<byte[], byte[]> job = broker.producer(Map.of());
+        KafkaProducer<byte[], byte[]> producer =
+            broker.producer(Map.of("transactional.id", topic.name))) {
+      configure(
+          topic,
+          Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0", "segment.ms", "1"));
+      producer.initTransactions();
+      Consumer<Event> commit =
+          event -> {
+            producer.beginTransaction();
+            Futures.await(producer.send(topic.record(event)));
+            producer.commitTransaction();
+          };
+      commit.accept(new Event(2, 0, hourAgo, 1));
+      Event lost = new Event(0, 1, hourAgo, 9000);
+      if (isProducersLast) {
+        Futures.await(job.send(topic.record(lost)));
+      } else {
+        commit.accept(lost);
+      }
+      commit.accept(new Event(0, 2, hourAgo, 100));
+      AtomicInteger other = new AtomicInteger(10);
+      eventually()
+          .until(
+              () -> {
+                commit.accept(new Event(other.incrementAndGet(), 0, hourAgo, 1));
+                return firstOffsetFrom(topic, 1) > 2;
+              });
+      configure(topic, Map.of("cleanup.policy", isProducersLast ? "compact" : "delete"));
+      try (Accounts accounts = reading(topic, "")) {
+        accounts.assertGapOnceCaughtUp();
+      }
+    }
   }
 
   @Test

@@ -1,0 +1,202 @@
+package dev.furrow.server.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.Level;
+import dev.furrow.core.Times;
+import dev.furrow.features.Status;
+import dev.furrow.features.Values;
+import dev.furrow.testing.KnownBug;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What befalls a topic, one case at a time, where {@link DatabaseModelTest} does not look. */
+class TopicMishapsTest {
+  private static final long DAY_AGO = OneShardNode.START - Times.DAY;
+  private static final String TABLE =
+      "team: t, entity: borrower, time: at, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z, %s kafka: {%s brokers: \"localhost:1\", topic: changes}";
+
+  private final ModelTopic topic = new ModelTopic();
+  private OneShardNode node;
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    node = new OneShardNode(folder, topic, new Random(1), Level.NEWEST);
+  }
+
+  @AfterEach
+  void close() {
+    node.close();
+  }
+
+  @Test
+  void aViewsCorrectionsWinInAGrownTopicThatIsNoChangeFeed() {
+    defineView("");
+    assertCorrectionsWinAcrossGrowth();
+  }
+
+  @Test
+  @KnownBug(failsWith = "corrected amounts")
+  void soDoThoseOfASource() {
+    defineSource("");
+    assertCorrectionsWinAcrossGrowth();
+  }
+
+  private void assertCorrectionsWinAcrossGrowth() {
+    LongStream.range(1, 60).forEach(borrower -> send(borrower, DAY_AGO, 100));
+    topic.grow();
+    node.pass(3 * Times.SECOND);
+    LongStream.range(1, 60).forEach(borrower -> send(borrower, DAY_AGO, 7));
+    catchUp();
+    assertThat(LongStream.range(1, 60).mapToObj(borrower -> amount(borrower, node.now())))
+        .as("corrected amounts")
+        .containsOnly("7");
+  }
+
+  @Test
+  void compactionMayLeaveAViewAnOlderRow() {
+    defineView("");
+    send(1, DAY_AGO, 400);
+    send(1, DAY_AGO - Times.DAY, 800);
+    topic.compact();
+    catchUp();
+    assertThat(amount(1, node.now())).isEqualTo("marked");
+  }
+
+  @Test
+  void whereKeysNameRowsItTakesOnlyThePast() {
+    defineView("keyed_by_row: true,");
+    send(1, DAY_AGO - Times.DAY, 800);
+    send(1, DAY_AGO, 400);
+    topic.compact();
+    catchUp();
+    node.pass(2 * Times.HOUR);
+    assertThat(amount(1, node.now())).isEqualTo("400");
+    assertThat(amount(1, DAY_AGO - 1)).isEqualTo("marked");
+  }
+
+  @Test
+  void aRowsIdThatSpellsItsEntityDeletesNoOtherRow() {
+    defineView("");
+    topic.send("4", row(4, DAY_AGO - Times.DAY, 700), node.now());
+    topic.send("1004", row(4, DAY_AGO, 5000), node.now());
+    catchUp();
+    node.pass(3 * Times.SECOND);
+    topic.send(
+        "4", row(4, DAY_AGO - Times.DAY, 700).replace("}", ",\"__deleted\":true}"), node.now());
+    catchUp();
+    assertThat(amount(4, node.now())).isEqualTo("5000");
+  }
+
+  @Test
+  void aRetractionInAChangeFeedTakesOnlyItsOwnTime() {
+    defineSource("fixed_entity: true,");
+    send(1, DAY_AGO - 1, 100);
+    send(1, DAY_AGO, 7);
+    for (long time : List.of(DAY_AGO - 1, DAY_AGO)) {
+      topic.send("1", row(1, time, 0).replace("}", ",\"_deleted\":true}"), node.now());
+      catchUp();
+      assertThat(amount(1, node.now())).isEqualTo(time == DAY_AGO ? "0" : "7");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBrokerThatGivesItsOffsetsAndEpochOutAgainLeavesAGap(boolean isPutBack) {
+    defineSource("");
+    send(1, DAY_AGO, 1);
+    catchUp();
+    node.restartReader();
+    if (isPutBack) {
+      topic.empty();
+    }
+    node.pass(Times.MINUTE);
+    send(1, DAY_AGO + 1, 2);
+    send(1, DAY_AGO + 2, 4);
+    catchUp();
+    assertThat(amount(1, node.now())).isEqualTo(isPutBack ? "marked" : "7");
+  }
+
+  @Test
+  void aDiscardedRejectStaysSoWhenItsRecordIsReadAgain() {
+    defineSource("");
+    topic.send("1", row(1, DAY_AGO, 9000).replace("Z", ""), node.now());
+    node.readAndCrash();
+    assertThat(node.discard()).isOne();
+    catchUp();
+    defineSource("time_zone: UTC,");
+    assertThat(node.replay().replayed()).isZero();
+  }
+
+  @Test
+  void aMisplacedTombstoneIsNoticed() {
+    assertMisplacedIsNoticed(null);
+  }
+
+  @Test
+  void soIsAMisplacedReject() {
+    assertMisplacedIsNoticed(row(1, DAY_AGO, 1).replace("Z", ""));
+  }
+
+  private void assertMisplacedIsNoticed(@Nullable String value) {
+    defineView("keyed_by_entity: true,");
+    topic.send("1", value, node.now());
+    catchUp();
+    assertThat(node.hasSeenMisKeying()).isFalse();
+    topic.misplace("1", value, node.now());
+    catchUp();
+    assertThat(node.hasSeenMisKeying()).isTrue();
+  }
+
+  @Test
+  @KnownBug(failsWith = "sum of a misspelt field")
+  void anOptionalFieldThatNoRecordNamesIsNoPlainZero() {
+    defineSource("optional: [amount],");
+    topic.send("1", row(1, DAY_AGO, 9000).replace("amount", "amuont"), node.now());
+    catchUp();
+    assertThat(amount(1, node.now())).as("sum of a misspelt field").isEqualTo("marked");
+  }
+
+  private void defineSource(String lines) {
+    node.define(
+        """
+        sources: [{name: payments, id: id, fields: {amount: long}, %s}]
+        views: [{name: shown, version: 1, team: t, source: payments, features: {amount: {agg: sum, of: amount, window: 30d}}}]
+        """
+            .formatted(TABLE.formatted(lines, "")));
+  }
+
+  private void defineView(String kafka) {
+    node.define(
+        "views: [{name: shown, version: 1, feed: stream, features: {amount: long}, %s}]"
+            .formatted(TABLE.formatted("", kafka)));
+  }
+
+  private static String row(long borrower, long time, long amount) {
+    return Debezium.json(new Debezium.Tuple(1, borrower, time, amount), Debezium.Flaw.NONE);
+  }
+
+  private void send(long borrower, long time, long amount) {
+    topic.send("" + borrower, row(borrower, time, amount), node.now());
+  }
+
+  private void catchUp() {
+    assertThat(node.read(500)).isTrue();
+  }
+
+  private String amount(long borrower, long time) {
+    Values values = node.values(List.of("shown@v1:amount"), borrower, time, node.now());
+    return values.isDegraded(0) || values.status(0) == Status.NOT_AVAILABLE
+        ? "marked"
+        : "" + values.boxed(0);
+  }
+}
