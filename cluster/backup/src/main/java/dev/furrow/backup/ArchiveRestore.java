@@ -1,6 +1,7 @@
 package dev.furrow.backup;
 
 import dev.furrow.archive.Archive;
+import dev.furrow.archive.ArchiveException;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Durations;
@@ -158,14 +159,25 @@ public final class ArchiveRestore {
       throws IOException {
     long from = shards.stream().mapToLong(shard -> shard.base().time()).min().orElseThrow();
     var hold = new BackupObjects.Hold(from, Math.max(now, lineage.head.time()) + HOLD, newCluster);
-    lineage.objects.place(hold);
+    boolean unheld = false;
+    try {
+      lineage.objects.place(hold);
+    } catch (ArchiveException e) {
+      if (!whole) {
+        throw FurrowException.refused(
+            e.getMessage() + "; if it is full or read-only, restore with another --archive");
+      }
+      unheld = true; // Should an object be pruned meanwhile, its shard fails and says so.
+    }
     try {
       if (lineage.objects.floor() > from) {
         throw FurrowException.refused(Times.format(time) + " has left the restore window");
       }
       holdFiles(new Archive(store, newCluster, identityFolder), whole);
     } catch (FurrowException e) {
-      lineage.objects.release(hold);
+      if (!unheld) {
+        lineage.objects.release(hold);
+      }
       throw e;
     }
     new Origin(
@@ -176,7 +188,8 @@ public final class ArchiveRestore {
             catalog.shardMap(),
             shards,
             hold,
-            whole)
+            whole,
+            unheld)
         .write(identityFolder);
     Backup backup =
         new Backup(
@@ -196,7 +209,8 @@ public final class ArchiveRestore {
       requireFiles(archived);
     } else if (!archived.isEmpty()) {
       archive.hold(
-          Origin.ROOT, archived.stream().map(Backup.File::sha256).collect(Collectors.toSet()));
+          ArchiveSeeds.ROOT,
+          archived.stream().map(Backup.File::sha256).collect(Collectors.toSet()));
     }
   }
 

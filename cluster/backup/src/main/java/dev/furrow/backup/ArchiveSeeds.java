@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +28,23 @@ import org.slf4j.LoggerFactory;
 public final class ArchiveSeeds implements Seed.Source, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveSeeds.class);
 
+  /** Keeps the runs that stay in the archive, until the stores have roots of their own. */
+  public static final String ROOT = "restored";
+
   private final Origin origin;
   private final Supplier<Archive> connect;
   private final LongSupplier clock;
   private final Duration patience;
+  private final IntPredicate peerHas;
   private @Nullable Archive connected;
 
   private ArchiveSeeds(
-      Origin origin, Supplier<Archive> connect, LongSupplier clock, Duration patience) {
+      Origin origin,
+      Supplier<Archive> connect,
+      LongSupplier clock,
+      Duration patience,
+      IntPredicate peerHas) {
+    this.peerHas = peerHas;
     this.patience = patience;
     this.origin = origin;
     this.connect = connect;
@@ -45,19 +55,22 @@ public final class ArchiveSeeds implements Seed.Source, AutoCloseable {
    * Null unless the cluster was restored from an archive.
    *
    * @param patience with an outage, which should not cost a shard that is hours along
+   * @param peerHas whether a shard can be had without the archive
    */
   public static @Nullable ArchiveSeeds of(
       Path identityFolder,
       LongSupplier clock,
       Function<ArchiveUrl, ObjectStore> connect,
-      Duration patience)
+      Duration patience,
+      IntPredicate peerHas)
       throws IOException {
     return Origin.read(identityFolder) instanceof Origin origin
         ? new ArchiveSeeds(
             origin,
             () -> new Archive(connect.apply(origin.url()), origin.hold().cluster(), identityFolder),
             clock,
-            patience)
+            patience,
+            peerHas)
         : null;
   }
 
@@ -74,15 +87,8 @@ public final class ArchiveSeeds implements Seed.Source, AutoCloseable {
 
   /** Call once every copy has its shard. Later copies then come from their peers. */
   public void releasePoints() {
-    if (!hasExpired()) {
+    if (!hasExpired() && !origin.unheld()) {
       objects().release(origin.hold());
-    }
-  }
-
-  /** Call once every store has had ample time to write a root of its own. */
-  public void releaseFiles() {
-    if (!origin.whole()) {
-      archive().release(Origin.ROOT);
     }
   }
 
@@ -97,13 +103,27 @@ public final class ArchiveSeeds implements Seed.Source, AutoCloseable {
     if (shard == null || shard.position() == 0) {
       return null;
     }
-    if (hasExpired() || !patiently(() -> objects().holds()).contains(origin.hold())) {
+    if (hasExpired() || !patiently(() -> isOnOffer(id))) {
       LOG.info(
           "Shard {}: the restore has ended, or `init` was over two days ago, so this copy needs a peer",
           id);
       return null;
     }
     return new OfShard(shard);
+  }
+
+  private boolean isOnOffer(int shard) {
+    if (origin.unheld()) {
+      return !peerHas.test(shard);
+    }
+    try {
+      return objects().holds().contains(origin.hold());
+    } catch (FurrowException e) {
+      if (peerHas.test(shard)) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   @Override

@@ -155,11 +155,17 @@ public final class Bases {
             progress.time(),
             time.getAsLong());
     archive.hold(Pruner.ROOTS + base.name(), contents.digests());
+    // A store from an old disk may name runs that have since been replaced and deleted.
+    Set<String> known = earlier.digests();
+    if (!known.isEmpty()) {
+      objects.requireFiles(
+          contents.archived().stream().filter(file -> !known.contains(file.sha256())).toList());
+    }
     boolean trusted =
         previous != null
             && previous.time() / Rounds.LENGTH == base.time() / Rounds.LENGTH
             && archive.held(Pruner.ROOTS + previous.name()) != null;
-    Set<String> there = trusted ? earlier.digests() : Set.of();
+    Set<String> there = trusted ? known : Set.of();
     for (int i = 0; i < contents.files().size(); i++) {
       Backup.File file = contents.files().get(i);
       if ((!trusted && isTurnToRead(file.sha256(), base.time()))

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * identity.
  *
  * @param whole whether runs that the original kept only in the archive are fetched too
+ * @param unheld whether the archive refused the hold
  */
 record Origin(
     ArchiveUrl url,
@@ -24,10 +25,8 @@ record Origin(
     ShardMap map,
     List<Shard> shards,
     BackupObjects.Hold hold,
-    boolean whole) {
-  /** The root that keeps those runs otherwise, until the stores have roots of their own. */
-  static final String ROOT = "restored";
-
+    boolean whole,
+    boolean unheld) {
   private static final String FILE = "origin.json";
 
   /** A shard's log from its base through {@code position}, of which its parent had a part. */

@@ -7,11 +7,13 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.registry.LastingChanges;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,11 +66,11 @@ record Sequel(Catalog catalog, @Nullable String doubt) {
     requireAnswers(lasting, relatives, all);
     List<String> redefined =
         Stream.concat(Stream.of(own), served.stream())
-            .flatMap(later -> redefinedTopics(restored, later))
+            .flatMap(later -> redefined(restored, later))
             .distinct()
             .toList();
     if (!redefined.isEmpty()) {
-      doubts.add("the Kafka tables %s were defined otherwise later".formatted(redefined));
+      doubts.add("the tables %s were defined otherwise later".formatted(redefined));
     }
     return new Sequel(lasting.applied(), doubts.isEmpty() ? null : String.join(", and ", doubts));
   }
@@ -90,17 +92,18 @@ record Sequel(Catalog catalog, @Nullable String doubt) {
     }
   }
 
-  /** Their later records were written for the later definitions. */
-  private static Stream<String> redefinedTopics(Catalog restored, Catalog later) {
+  /** The old definitions of these would misread later records, or end rows that were kept. */
+  private static Stream<String> redefined(Catalog restored, Catalog later) {
+    BiPredicate<Table, Table> differ =
+        (old, since) ->
+            (old.kafka() != null && !readingOf(since).equals(readingOf(old)))
+                || (restored.retentionOf(old.id()) instanceof Duration period
+                    && !period.equals(later.retentionOf(since.id())));
     return restored.tables().stream()
-        .filter(table -> table.kafka() != null)
         .filter(
-            table ->
+            old ->
                 later.tables().stream()
-                    .anyMatch(
-                        since ->
-                            since.name().equals(table.name())
-                                && !readingOf(since).equals(readingOf(table))))
+                    .anyMatch(since -> since.name().equals(old.name()) && differ.test(old, since)))
         .map(Table::name);
   }
 

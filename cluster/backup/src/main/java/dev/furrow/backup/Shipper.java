@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.UUID;
 
 /** A node's part in recording: it uploads the logs that it is asked for, all in one object. */
 public final class Shipper {
-  private static final long OBJECT_BYTES = 64 << 20;
   private static final int STRETCH_BYTES = 256 << 10;
 
   private final String cluster;
@@ -26,6 +26,7 @@ public final class Shipper {
   private final AcceptedLog.Source logs;
   private final Bases bases;
   private final Path scratch;
+  private final ObjectSize objectSize = new ObjectSize();
 
   /**
    * @param scratch a folder, where an object is put together so that it takes no memory
@@ -56,6 +57,7 @@ public final class Shipper {
   private Shipment ship(Order order, Path file) throws IOException {
     String key = new BackupObjects(archive.objects(), cluster).newLogKey(order.chapter());
     List<Shipment.Part> parts = new ArrayList<>();
+    long limit = objectSize.limit();
     long size;
     try (OutputStream out = Files.newOutputStream(file)) {
       LogObject object = new LogObject(key, out);
@@ -63,8 +65,7 @@ public final class Shipper {
           order.tracks().stream().sorted(Comparator.comparingLong(Track::time)).toList()) {
         Optional<AcceptedLog> found =
             Futures.await(
-                logs.after(
-                    track.shard(), track.position(), order.time(), OBJECT_BYTES - object.size));
+                logs.after(track.shard(), track.position(), order.time(), limit - object.size));
         if (found.isPresent()) {
           AcceptedLog log = found.get();
           parts.add(
@@ -79,11 +80,16 @@ public final class Shipper {
       size = object.size;
     }
     if (size > 0) {
-      archive.objects().putIfAbsent(key, file);
-      Stretch.verify(
-          parts.stream().flatMap(part -> part.stretches().stream()).toList(), archive.objects());
+      long began = System.nanoTime();
+      try {
+        archive.objects().putIfAbsent(key, file);
+        Stretch.verify(
+            parts.stream().flatMap(part -> part.stretches().stream()).toList(), archive.objects());
+      } finally {
+        objectSize.note(size, Duration.ofNanos(System.nanoTime() - began));
+      }
     }
-    return new Shipment(parts, size >= OBJECT_BYTES, bases.problem(order.tracks()));
+    return new Shipment(parts, size >= limit, bases.problem(order.tracks()));
   }
 
   private static final class LogObject {

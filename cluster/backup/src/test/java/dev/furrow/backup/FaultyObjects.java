@@ -20,6 +20,7 @@ final class FaultyObjects implements ObjectStore {
   final List<Runnable> latePuts = new ArrayList<>();
   double failing;
   boolean away;
+  boolean full;
   boolean cutsLogs;
   int puts;
   private final Random random;
@@ -31,6 +32,9 @@ final class FaultyObjects implements ObjectStore {
   @Override
   public boolean putIfAbsent(String key, byte[] bytes) {
     requirePresence();
+    if (full) {
+      throw new ArchiveException("the quota is exceeded", null);
+    }
     puts++;
     if (random.nextDouble() >= failing) {
       return objects.putIfAbsent(key, bytes) == null;

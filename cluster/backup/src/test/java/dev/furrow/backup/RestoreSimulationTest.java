@@ -412,6 +412,20 @@ class RestoreSimulationTest {
     assertThat(bases.problem(tracks)).contains("can't be uploaded", ".spill");
   }
 
+  @Test
+  void aFullArchiveRestoresIntoAnother() throws IOException {
+    found(20);
+    play(30);
+    cluster.objects.full = true;
+    Path identity = Files.createTempDirectory(folder, "restored");
+
+    new ArchiveRestore(cluster.objects, new RestoreOptions(URL, null, null, null))
+        .prepare("moved", true, cluster.time(), identity);
+
+    assertSeeds(identity);
+    assertThatThrownBy(() -> prepare(null)).hasMessageContaining("another --archive");
+  }
+
   private void spoil(String key, String how) {
     byte[] bytes = cluster.objects.objects.remove(key).clone();
     if (how.equals("truncated")) {
@@ -681,7 +695,8 @@ class RestoreSimulationTest {
   }
 
   private ArchiveSeeds seedsIn(Path identity) throws IOException {
-    return ArchiveSeeds.of(identity, cluster::time, _ -> cluster.objects, Duration.ZERO);
+    return ArchiveSeeds.of(
+        identity, cluster::time, _ -> cluster.objects, Duration.ZERO, _ -> false);
   }
 
   private static Catalog catalogIn(Path identity) throws IOException {

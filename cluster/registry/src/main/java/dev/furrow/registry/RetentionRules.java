@@ -118,6 +118,10 @@ final class RetentionRules {
   }
 
   static Result step(Deliberation deliberation) {
+    // The operator may have yet to repeat a longer retention.
+    if (deliberation.catalog.restores().awaitConfirmation()) {
+      return deliberation.done();
+    }
     RetentionRules rules = new RetentionRules(deliberation);
     for (Retention kept : deliberation.catalog.retentions()) {
       if (kept.isDueAt(deliberation.time) && rules.clockError() == 0) {

@@ -54,6 +54,21 @@ class RetentionRulesTest {
   }
 
   @Test
+  void noHorizonMovesUntilARestoreIsConfirmed() {
+    cluster.run(keeping("32d"));
+    pass(2 * Times.DAY);
+    long before = horizon();
+    cluster.internal(new Command.RecoverRegistry(cluster.now(), "two disks burned"));
+
+    pass(2 * Times.DAY);
+    assertThat(horizon()).isEqualTo(before);
+
+    cluster.run(new Command.ConfirmRestore("all is repeated"));
+    pass(0);
+    assertThat(horizon()).isGreaterThan(before);
+  }
+
+  @Test
   void aPlanSaysWhatIsDeletedAndWhichFeaturesEnd() {
     Catalog before = cluster.catalog();
     List<String> changes = cluster.run(keeping("32d")).as(Result.Applied.class).changes();

@@ -12,4 +12,11 @@ public final class ArchiveException extends FurrowException {
   public ArchiveException(String message, @Nullable Throwable cause) {
     super(ErrorCode.UNAVAILABLE, message, List.of(), cause);
   }
+
+  public static ArchiveException unlabelled() {
+    return new ArchiveException(
+        "the archive is unavailable: it lacks its object %s, so this node sees an unmounted folder or another store than the one that was set; if only that object was deleted, put an empty one back"
+            .formatted(ObjectStore.LABEL),
+        null);
+  }
 }

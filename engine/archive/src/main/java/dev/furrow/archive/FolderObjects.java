@@ -44,8 +44,10 @@ final class FolderObjects implements ObjectStore {
 
   private final ArchiveUrl url;
   private final Path root;
+  private final boolean isLabelled;
 
-  FolderObjects(ArchiveUrl url) {
+  FolderObjects(ArchiveUrl url, boolean isLabelled) {
+    this.isLabelled = isLabelled;
     this.url = url;
     root = url.folder();
   }
@@ -61,12 +63,15 @@ final class FolderObjects implements ObjectStore {
   }
 
   private boolean put(String key, Writing writing) {
+    requireRoot();
     try {
       Path draft = createFolder(root.resolve(UNFINISHED)).resolve(UUID.randomUUID().toString());
       try {
         writing.to(draft);
         sync(draft);
-        return link(root.resolve(key), draft);
+        boolean isNew = link(root.resolve(key), draft);
+        requireRoot();
+        return isNew;
       } finally {
         Files.deleteIfExists(draft);
       }
@@ -225,6 +230,9 @@ final class FolderObjects implements ObjectStore {
   private void requireRoot() {
     if (!Files.isDirectory(root)) {
       throw failure(new NoSuchFileException(root.toString()));
+    }
+    if (isLabelled && !Files.exists(root.resolve(LABEL))) {
+      throw ArchiveException.unlabelled();
     }
   }
 

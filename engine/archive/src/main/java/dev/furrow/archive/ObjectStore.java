@@ -22,6 +22,9 @@ import software.amazon.awssdk.services.s3.S3Client;
 public interface ObjectStore extends AutoCloseable {
   long TO_THE_END = Long.MAX_VALUE;
 
+  /** The key of an empty object that every archive has. */
+  String LABEL = "furrow-archive";
+
   record Listed(String key, long bytes) {
     private static final Pattern LITTER =
         Pattern.compile("(^|/)(\\.[^/]*|[^/]*_\\$folder\\$|Thumbs\\.db|desktop\\.ini)?$");
@@ -37,7 +40,14 @@ public interface ObjectStore extends AutoCloseable {
   }
 
   static ObjectStore at(ArchiveUrl url) {
-    return url.isFolder() ? new FolderObjects(url) : new S3Objects(url, S3Client.builder());
+    return url.isFolder()
+        ? new FolderObjects(url, /* isLabelled= */ false)
+        : new S3Objects(url, S3Client.builder());
+  }
+
+  /** The same, but every call fails while a folder lacks the {@link #LABEL}. */
+  static ObjectStore labelledAt(ArchiveUrl url) {
+    return url.isFolder() ? new FolderObjects(url, /* isLabelled= */ true) : at(url);
   }
 
   /** False if the key is taken, which an earlier attempt of this same call may have done. */

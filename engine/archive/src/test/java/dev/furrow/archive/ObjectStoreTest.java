@@ -65,8 +65,10 @@ class ObjectStoreTest {
         s3(server.url("some/prefix/"), S3Server.SECRET_KEY));
   }
 
-  static List<ObjectStore> unusable() {
+  static List<ObjectStore> unusable() throws IOException {
     return List.of(
+        ObjectStore.labelledAt(
+            ArchiveUrl.of(Files.createDirectories(folder.resolve("mount point")))),
         ObjectStore.at(ArchiveUrl.of(folder.resolve("unmounted"))),
         s3(server.url("refusing"), "mistyped"));
   }

@@ -24,6 +24,7 @@ import dev.furrow.server.archive.ContinuousBackup;
 import dev.furrow.server.archive.FetchFirst;
 import dev.furrow.server.archive.NodeArchive;
 import dev.furrow.server.archive.RestoreWatch;
+import dev.furrow.server.archive.StaleStores;
 import dev.furrow.server.audit.DecisionRoutes;
 import dev.furrow.server.audit.DecisionSearch;
 import dev.furrow.server.audit.DisclosureRoutes;
@@ -157,7 +158,12 @@ final class Node implements AutoCloseable {
                 checkpoints));
     Path identity = settings.identityFolder();
     ArchiveSeeds origin =
-        ArchiveSeeds.of(identity, timeline::time, ObjectStore::at, Duration.ofMinutes(5));
+        ArchiveSeeds.of(
+            identity,
+            timeline::time,
+            ObjectStore::at,
+            Duration.ofMinutes(5),
+            shard -> PeerFiles.anyServes(shard, transport, timeline));
     storage.useArchive(archive.cache());
     // Hang up as soon as the shards have stopped: the others replace a node that has, at once.
     own(transport);
@@ -192,8 +198,9 @@ final class Node implements AutoCloseable {
     routes = new Routes(timeline);
     PeerFiles peerFiles =
         own(new PeerFiles(self, transport, timeline, shards, metrics, storage.upkeep()));
+    var stale = new StaleStores(self.name(), transport, timeline, shards, archive);
     archiveKeeper =
-        own(new ArchiveKeeper(self.name(), timeline, shards, archive, peerFiles, metrics));
+        own(new ArchiveKeeper(self.name(), timeline, shards, archive, peerFiles, stale, metrics));
     ArchiveSweep sweep = own(new ArchiveSweep(timeline, archive, metrics));
     DailyUpkeep daily =
         own(
@@ -426,6 +433,9 @@ final class Node implements AutoCloseable {
 
   @Override
   public void close() {
+    if (backup != null) {
+      backup.shipTheRest();
+    }
     for (AutoCloseable part : parts) {
       try {
         part.close();

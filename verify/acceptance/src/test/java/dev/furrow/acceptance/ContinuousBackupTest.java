@@ -13,6 +13,7 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Promotion;
 import dev.furrow.client.ReadRequest;
 import dev.furrow.client.Reading;
+import dev.furrow.client.Request;
 import dev.furrow.client.Score;
 import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.EntityKey;
@@ -179,6 +180,8 @@ class ContinuousBackupTest {
       assertThat(shardCount(restored)).isEqualTo(wanted.shards());
       assertThat(status.has("restore_problem")).isFalse();
       assertThat(status.at("/restore_point/problem").asString()).contains("furrow archive set");
+      assertThat(restored.send(Request.get("/metrics")).text().lines())
+          .anyMatch(line -> line.matches("furrow_restore_point_age_seconds\\S* .*[1-9].*"));
 
       long gap = restored.get("/v1/gaps").at("/gaps/0/id").asLong();
       restored.post("/v1/gaps/" + gap + "/close", Map.of("reason", "the later rows were wrong"));

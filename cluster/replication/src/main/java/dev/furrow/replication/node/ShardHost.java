@@ -248,6 +248,13 @@ public final class ShardHost implements Shards, AutoCloseable {
     }
   }
 
+  /** Has a store rebuilt from a peer, as if it were damaged. */
+  public void condemn(int shard, ShardStore store, String why) {
+    if (folders.get(shard) instanceof StoreFolder folder) {
+      folder.condemn(store, why);
+    }
+  }
+
   @Override
   public @Nullable ShardStore local(int shard) {
     StoreFolder folder = folders.get(shard);

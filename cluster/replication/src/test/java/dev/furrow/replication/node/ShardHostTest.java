@@ -370,6 +370,23 @@ class ShardHostTest {
   }
 
   @Test
+  @KnownBug(failsWith = "the outage's instants can be shipped")
+  void theLogOutlastsALongOutageOfTheArchiveWhileThereIsRoom() throws IOException {
+    cluster.retainedLogBytes = 0;
+    cluster.found(1, 1, "a");
+    writeUntilTrimmed("a");
+    long start = acceptedAfter(AcceptedLog.NO_POSITION, Times.NEVER, 1).end().position();
+    long written = write("a", 10).acceptedAt();
+
+    cluster.clockAhead.set(6 * Times.MINUTE);
+    await().atMost(PATIENCE).until(() -> list(cluster.dataOf("a").resolve("wal")).isEmpty());
+
+    assertThat(acceptedAfter(start, written, 1 << 20).reachesBack())
+        .as("the outage's instants can be shipped")
+        .isTrue();
+  }
+
+  @Test
   void aFormerPrimaryKeepsNoLogForTheArchive() throws IOException {
     cluster.found(1, 2, "a", "b");
     write("a", 10);

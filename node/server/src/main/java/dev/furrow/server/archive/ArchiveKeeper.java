@@ -112,6 +112,7 @@ public final class ArchiveKeeper implements AutoCloseable {
   private final Timeline timeline;
   private final Shards shards;
   private final NodeArchive node;
+  private final StaleStores stale;
   private final Pins pins;
   private final ArchiveScrub scrub;
   private final Map<Integer, Custody> custodies = new ConcurrentHashMap<>();
@@ -131,11 +132,13 @@ public final class ArchiveKeeper implements AutoCloseable {
       Shards shards,
       NodeArchive node,
       PeerFiles peers,
+      StaleStores stale,
       MeterRegistry metrics) {
     this.self = self;
     this.timeline = timeline;
     this.shards = shards;
     this.node = node;
+    this.stale = stale;
     pins = new Pins(timeline::catalog, timeline::time);
     scrub = new ArchiveScrub(self, node.cache().suspects(), node.scratch(), peers::ofOtherMembers);
     fetching =
@@ -176,8 +179,15 @@ public final class ArchiveKeeper implements AutoCloseable {
         custodyOf(archive, shard, store),
         custody -> {
           custody.renew();
+          for (FileSet.File file : custody.takeUnheld()) {
+            if (!Archive.lists(archive.objects(), file.sha256(), file.bytes())) {
+              node.cache().suspects().add(file.sha256());
+            }
+          }
           scrub.checkDue(archive, shard, store.archived().files(), store.readableAt());
-          store.archived().shed(pins.of(store), custody);
+          if (!stale.replaces(shard, store, scrub.lost())) {
+            store.archived().shed(pins.of(store), custody);
+          }
         });
   }
 

@@ -2,6 +2,7 @@ package dev.furrow.server.archive;
 
 import dev.furrow.archive.Archive;
 import dev.furrow.archive.Collector;
+import dev.furrow.backup.ArchiveSeeds;
 import dev.furrow.backup.Pruner;
 import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.shards.ShardPlacement;
@@ -85,8 +86,9 @@ public final class ArchiveSweep implements AutoCloseable {
   }
 
   private static boolean hasRootFrom(long time, Archive archive) {
-    return archive.roots(StoreRoot.FOLDER).stream()
-        .anyMatch(root -> StoreRoot.parse(root).time() <= time);
+    return archive.held(ArchiveSeeds.ROOT) != null
+        || archive.roots(StoreRoot.FOLDER).stream()
+            .anyMatch(root -> StoreRoot.parse(root).time() <= time);
   }
 
   private synchronized void sweepIfDue() {
@@ -107,6 +109,11 @@ public final class ArchiveSweep implements AutoCloseable {
     List<StoreRoot> roots = archive.roots(StoreRoot.FOLDER).stream().map(StoreRoot::parse).toList();
     long time = Futures.await(timeline.barrier());
     List<ShardPlacement> placements = timeline.catalog().placements();
+    if (placements.stream().noneMatch(shard -> shard.members().isEmpty())
+        && StoreRoot.areAllAfter(0, roots, placements)
+        && archive.held(ArchiveSeeds.ROOT) != null) {
+      archive.release(ArchiveSeeds.ROOT);
+    }
     if (outdated.isEmpty() || StoreRoot.areAllAfter(outdatedAt, roots, placements)) {
       outdated.forEach(root -> archive.release(root.name()));
       outdated = StoreRoot.outdated(roots, placements);

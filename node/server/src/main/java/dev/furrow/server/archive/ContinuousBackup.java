@@ -6,8 +6,11 @@ import dev.furrow.backup.PointScrub;
 import dev.furrow.backup.PointWriter;
 import dev.furrow.backup.Pruner;
 import dev.furrow.backup.Shipper;
+import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.net.MessageType;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ContinuousBackup implements AutoCloseable {
   private static final MessageType SHIP = new MessageType(110, MessageType.Lane.DATA);
+  private static final MessageType RECORD_NOW = new MessageType(115, MessageType.Lane.DATA);
   private static final Duration BEAT = Duration.ofSeconds(1);
   private static final Duration TO_SHIP = Duration.ofMinutes(1);
+  private static final Duration TO_STOP = Duration.ofSeconds(3);
 
   /**
    * The newest instant that can be restored.
@@ -79,7 +85,9 @@ public final class ContinuousBackup implements AutoCloseable {
                 () -> shipper(connection()).ship(order), Thread::startVirtualThread));
     Gauge.builder(
             "furrow.restore.point.age.seconds",
-            () -> turn instanceof Turn own ? (double) age(own) / Times.SECOND : 0)
+            () ->
+                (double) (turn instanceof Turn own ? age(own) : timeWithoutBackups())
+                    / Times.SECOND)
         .register(metrics);
     Gauge.builder(
             "furrow.restore.points.damaged",
@@ -92,7 +100,8 @@ public final class ContinuousBackup implements AutoCloseable {
             shards,
             this::connection,
             () -> turn instanceof Turn own ? own.scrub : null);
-    recording = new Periodic("restore-points", BEAT, this::record);
+    recording = new Periodic("restore-points", Duration.ZERO, BEAT, this::record);
+    transport.on(RECORD_NOW, (_, _) -> recordNow());
     pruning = new Periodic("pruner", BEAT, this::tendIfDue);
   }
 
@@ -123,6 +132,18 @@ public final class ContinuousBackup implements AutoCloseable {
   /** Reads all that the restore points need, and returns what stays lost or damaged. */
   List<String> scrub() {
     return fullScrub.run();
+  }
+
+  /** So that the alert fires for a restored cluster that was not told to write restore points. */
+  private long timeWithoutBackups() {
+    var lost =
+        timeline.catalog().created() ? timeline.catalog().cluster().lost() : List.<TimeRange>of();
+    return timeline.isLeader()
+            && timeline.catalog().archive() instanceof ArchiveSettings settings
+            && settings.restoreWindow() == null
+            && !lost.isEmpty()
+        ? timeline.now() - lost.getLast().to()
+        : 0;
   }
 
   private long age(Turn own) {
@@ -186,6 +207,40 @@ public final class ContinuousBackup implements AutoCloseable {
 
   private String cluster() {
     return timeline.catalog().cluster().id();
+  }
+
+  /** Waits a moment for the archive to get what has been acknowledged. The node still serves. */
+  public void shipTheRest() {
+    Catalog catalog = timeline.catalog();
+    if (!closed
+        && catalog.archive() instanceof ArchiveSettings settings
+        && settings.restoreWindow() != null
+        && catalog.cluster().level().isAtLeast(Level.V0_5)
+        && timeline.leader() instanceof String leader) {
+      Futures.attempt(
+              () ->
+                  transport.call(
+                      Addresses.of(catalog.node(leader)), RECORD_NOW, Transport.EMPTY, TO_STOP))
+          .exceptionally(_ -> Transport.EMPTY)
+          .join();
+    }
+  }
+
+  private CompletableFuture<byte[]> recordNow() {
+    long deadline = System.nanoTime() + TO_STOP.toNanos();
+    return timeline
+        .barrier()
+        .thenApplyAsync(
+            time -> {
+              while (turn instanceof Turn own
+                  && own.writer.through() < time
+                  && System.nanoTime() - deadline < 0) {
+                recording.wake();
+                LockSupport.parkNanos(BEAT.toNanos() / 20);
+              }
+              return Transport.EMPTY;
+            },
+            Thread::startVirtualThread);
   }
 
   @Override

@@ -12,11 +12,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one store's files in the archive. The shard's primary uploads them. Another copy does so
@@ -44,6 +46,7 @@ final class Custody implements ArchivedRuns.Custodian {
   private final Map<String, Wait> waits = new HashMap<>();
 
   private long lastNewsAt;
+  private @Nullable List<FileSet.File> unheld;
 
   Custody(Archive archive, StoreRoot.Copy copy, ShardStore store, BooleanSupplier isPrimary) {
     this.archive = archive;
@@ -62,7 +65,29 @@ final class Custody implements ArchivedRuns.Custodian {
     renew();
   }
 
+  /**
+   * Once, the files that this copy's last root did not keep when the store came, as on an old disk.
+   */
+  List<FileSet.File> takeUnheld() {
+    List<FileSet.File> found = Objects.requireNonNull(unheld);
+    unheld = List.of();
+    return found;
+  }
+
+  private List<FileSet.File> findUnheld() {
+    Set<String> kept =
+        StoreRoot.newestOf(archive.roots(copy.folder())) instanceof StoreRoot last
+            ? Objects.requireNonNullElse(archive.held(last.name()), Set.of())
+            : Set.of();
+    return store.archived().files().stream().filter(file -> !kept.contains(file.sha256())).toList();
+  }
+
   private void hold(Collection<FileSet.File> leaving) {
+    if (unheld == null) {
+      // If that root can't be read, the next attempt goes on without it.
+      unheld = store.archived().files();
+      unheld = findUnheld();
+    }
     long time = store.readableAt();
     Set<String> files = new HashSet<>();
     store.archived().files().forEach(file -> files.add(file.sha256()));

@@ -1,5 +1,7 @@
 package dev.furrow.server.archive;
 
+import static dev.furrow.archive.ObjectStore.LABEL;
+
 import dev.furrow.archive.Archive;
 import dev.furrow.archive.ArchiveException;
 import dev.furrow.archive.ObjectStore;
@@ -18,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's one connection to the archive that its catalog names, made on first use. */
 public final class NodeArchive implements ArchiveCache.Origin, AutoCloseable {
-  private static final String LABEL = "furrow-archive";
-
   private final Supplier<Catalog> catalog;
   private final Path scratch;
   private final ArchiveCache cache;
@@ -51,7 +51,7 @@ public final class NodeArchive implements ArchiveCache.Origin, AutoCloseable {
   public synchronized @Nullable Archive find() {
     Catalog now = catalog.get();
     if (archive == null && now.created() && now.archive() instanceof ArchiveSettings settings) {
-      archive = new Archive(ObjectStore.at(settings.url()), now.cluster().id(), scratch);
+      archive = new Archive(ObjectStore.labelledAt(settings.url()), now.cluster().id(), scratch);
     }
     return archive;
   }
@@ -65,10 +65,7 @@ public final class NodeArchive implements ArchiveCache.Origin, AutoCloseable {
   @Nullable Archive findLabelled() {
     Archive found = find();
     if (found != null && found.objects().get(LABEL) == null) {
-      throw new ArchiveException(
-          "the archive lacks its object %s, so this node sees an unmounted folder or another store than the one that was set; if only that object was deleted, put an empty one back"
-              .formatted(LABEL),
-          null);
+      throw ArchiveException.unlabelled();
     }
     return found;
   }

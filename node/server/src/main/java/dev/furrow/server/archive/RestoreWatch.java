@@ -12,19 +12,16 @@ import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
-/** On a restored cluster's leader, lets go of what the restore held in the archive. */
+/** On a restored cluster's leader, lets go of the points that the restore held. */
 public final class RestoreWatch implements AutoCloseable {
   private static final MessageType HAS_COPIES = new MessageType(111, MessageType.Lane.DATA);
   private static final Duration PAUSE = Duration.ofSeconds(1);
-  private static final long FOR_STORES_TO_HOLD_THEIR_FILES = Duration.ofHours(6).toNanos();
 
   private final Transport transport;
   private final Timeline timeline;
   private final ArchiveSeeds seeds;
   private final Periodic schedule;
-  private @Nullable Long wholeSince;
 
   public RestoreWatch(
       String self, Transport transport, Timeline timeline, Shards shards, ArchiveSeeds seeds) {
@@ -57,20 +54,13 @@ public final class RestoreWatch implements AutoCloseable {
         || catalog.placements().stream().anyMatch(shard -> shard.members().isEmpty())) {
       return;
     }
-    if (wholeSince == null) {
-      byte[] now = new Bytes.Writer().int64(timeline.time()).toArray();
-      Futures.awaitAll(
-          catalog.nodes().stream()
-              .map(
-                  node ->
-                      transport.call(Addresses.of(node), HAS_COPIES, now, PAUSE.multipliedBy(5)))
-              .toList());
-      seeds.releasePoints();
-      wholeSince = System.nanoTime();
-    } else if (System.nanoTime() - wholeSince > FOR_STORES_TO_HOLD_THEIR_FILES) {
-      seeds.releaseFiles();
-      close();
-    }
+    byte[] now = new Bytes.Writer().int64(timeline.time()).toArray();
+    Futures.awaitAll(
+        catalog.nodes().stream()
+            .map(node -> transport.call(Addresses.of(node), HAS_COPIES, now, PAUSE.multipliedBy(5)))
+            .toList());
+    seeds.releasePoints();
+    close();
   }
 
   @Override

@@ -1,11 +1,13 @@
 package dev.furrow.server.archive;
 
 import dev.furrow.catalog.shards.ShardPlacement;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A root by which a copy of a shard keeps its archived files. Each copy writes a new one every
@@ -21,7 +23,19 @@ record StoreRoot(Copy copy, long time, String id) {
   static final String FOLDER = "stores/";
   private static final String CONFIRMED = ".held";
 
-  record Copy(String node, int shard) {}
+  record Copy(String node, int shard) {
+    String folder() {
+      return FOLDER + node + "/" + shard + "/";
+    }
+  }
+
+  static @Nullable StoreRoot newestOf(List<String> names) {
+    return names.stream()
+        .filter(name -> !name.endsWith(CONFIRMED))
+        .map(StoreRoot::parse)
+        .max(Comparator.comparingLong(StoreRoot::time))
+        .orElse(null);
+  }
 
   static StoreRoot fresh(Copy copy, long time) {
     return new StoreRoot(copy, time, UUID.randomUUID().toString());
@@ -42,7 +56,7 @@ record StoreRoot(Copy copy, long time, String id) {
   }
 
   String name() {
-    return FOLDER + copy.node + "/" + copy.shard + "/" + time + "/" + id;
+    return copy.folder() + time + "/" + id;
   }
 
   /** All but the newest of each copy that there is. */

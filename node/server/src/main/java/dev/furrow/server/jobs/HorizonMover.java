@@ -20,6 +20,7 @@ public final class HorizonMover implements AutoCloseable {
     Catalog catalog = timeline.catalog();
     long time = timeline.time();
     if (timeline.isLeader()
+        && !catalog.restores().awaitConfirmation()
         && catalog.retentions().stream().anyMatch(retention -> retention.isDueAt(time))
         && catalog.cluster().clock().farAhead(time) == 0) {
       Futures.await(timeline.submit(Actor.CLUSTER, null, new Command.MoveHorizons()));

@@ -111,6 +111,18 @@ public final class PeerFiles implements AutoCloseable {
     throw FurrowException.unavailable(self + " has no copy of shard " + shard + " to read");
   }
 
+  /** Whether some member has a store that it serves from. */
+  public static boolean anyServes(int shard, Transport transport, Timeline timeline) {
+    byte[] question = new Bytes.Writer().varint(shard).string("").toArray();
+    return Futures.awaitAll(
+            timeline.catalog().placement(shard).members().stream()
+                .map(member -> Addresses.of(timeline.catalog().node(member)))
+                .map(address -> transport.call(address, LIST, question, CALL_TIMEOUT))
+                .map(answer -> answer.handle((_, failure) -> failure == null))
+                .toList())
+        .contains(true);
+  }
+
   /** The files of another node's copy. */
   FileSet.Source at(String node, int shard) {
     return (sha256, offset) ->

@@ -1,6 +1,5 @@
 package dev.furrow.faults.nemesis;
 
-import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
@@ -21,7 +20,6 @@ import tools.jackson.databind.JsonNode;
 /** What an operator would look at before calling a cluster whole. */
 record Health(LocalCluster cluster, FurrowClient client) {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration TO_SCRUB = Duration.ofMinutes(2);
 
   /** Only a minority of the clocks are further off than this in one direction. */
   private static final long MOST_TIME_ERROR = 10 * Times.SECOND;
@@ -71,12 +69,7 @@ record Health(LocalCluster cluster, FurrowClient client) {
   boolean hasSoundArchive() {
     return isKnown(
         () -> {
-          JsonNode found =
-              client
-                  .send(
-                      Request.post("/v1/archive/scrub", Body.json(Map.of())).withTimeout(TO_SCRUB))
-                  .orThrow()
-                  .json();
+          JsonNode found = client.post("/v1/archive/scrub", Map.of());
           return found.required("files").asLong() > 0 && found.required("lost").isEmpty();
         });
   }
