@@ -25,6 +25,7 @@ class LateCourier(HTTPServer):
         super().__init__(("127.0.0.1", 0), Carrier)
         self.node = httpx.Client(base_url=f"http://127.0.0.1:{node.port}")
         self.kept: httpx.Request | None = None
+        self.own_status: int | None = None
         self.on_keeping: Callable[[], object] = lambda: None
 
 
@@ -36,9 +37,11 @@ class Carrier(BaseHTTPRequestHandler):
         request = self.server.node.build_request(
             self.command, self.path, headers=dict(self.headers), content=body
         )
-        if self.path.endswith("/rows") and self.server.kept is None:
+        if self.path.endswith(("/rows", "/push")) and self.server.kept is None:
             self.server.kept = request
             self.server.on_keeping()
+            if self.server.own_status:
+                self.send_error(self.server.own_status)
             return
         answer = self.server.node.send(request)
         self.send_response(answer.status_code)
@@ -76,11 +79,25 @@ def row(amount: int, at: datetime = YESTERDAY) -> pd.DataFrame:
     return pd.DataFrame({"borrower": [1], "at": [at], "amount": [amount]})
 
 
+PUSH = {"push_source_name": "limits", "df": {"borrower": [1], "at": [YESTERDAY], "amount": [100]}}
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda caller: caller.ingest("limits@v1", row(100)),
+        lambda caller: caller.post(
+            "/v1/views/limits@v1/rows", {"borrower": 1, "at": YESTERDAY, "amount": None}
+        ),
+        lambda caller: caller.post("/push", PUSH),
+    ],
+    ids=["ingest", "post", "push"],
+)
 def test_an_abandoned_attempt_does_not_undo_a_correction(
-    client: furrow.Client, node: Node, courier: LateCourier
+    client: furrow.Client, node: Node, courier: LateCourier, write: Callable[[furrow.Client], object]
 ) -> None:
     with furrow.Client(f"http://127.0.0.1:{courier.server_port}", node.token) as distant:
-        distant.ingest("limits@v1", row(100))
+        write(distant)
     client.ingest("limits@v1", row(200))
 
     assert courier.kept is not None
@@ -88,6 +105,19 @@ def test_an_abandoned_attempt_does_not_undo_a_correction(
 
     assert client.read(1, ["limits@v1:amount"])["limits@v1:amount"].value == 200
     assert late.json()["error"]["code"] == "expired"
+
+
+def test_nor_does_one_that_a_proxy_gave_up_on(node: Node, courier: LateCourier) -> None:
+    courier.own_status = 524
+    with (
+        furrow.Client(f"http://127.0.0.1:{courier.server_port}", node.token) as distant,
+        pytest.raises(furrow.FurrowError) as failure,
+    ):
+        distant.ingest("limits@v1", row(100))
+
+    assert failure.value.code == "outcome_unknown"
+    assert courier.kept is not None
+    assert courier.node.send(courier.kept).json()["error"]["code"] == "expired"
 
 
 def test_nor_does_an_interrupted_one(client: furrow.Client, node: Node, courier: LateCourier) -> None:

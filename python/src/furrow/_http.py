@@ -23,7 +23,6 @@ from furrow.results import Json
 
 _REQUEST_ID = "Furrow-Request-Id"
 _RETRYABLE = {429, 503}
-_GATEWAY_FAILURES = {502, 503, 504}
 _PASSING = {"expired", "overloaded", "unavailable", "outcome_unknown"}
 _TELLING = {"unavailable": 0, "outcome_unknown": 2}
 _CONNECT_SECONDS = 2.0
@@ -37,11 +36,12 @@ _WRITE_STRETCHES = (1, 1, 2, 4, 8, 16)
 _CHANGE_SECONDS = 15.0
 _CHANGE_STRETCHES = (1, 2, 4)
 _USUAL_WAIT = 60.0
+_WRITES_ROWS = re.compile("/v1/(sources|views|loads)/[^/]+/(events|rows)|/push|/write-to-online-store")
 # The posts that the registry has no part in. Some must work while it is away.
 _BESIDE_THE_REGISTRY = re.compile(
     "/v1/(read|history|training-sets|nightly|backups|simulation/.*)"
-    "|/v1/.*/(score|search|keys|rows|events|heartbeat|scrub|read|renew)"
-    "|/v2/.*|/get-online-features|/push|/write-to-online-store"
+    "|/v1/.*/(score|search|keys|rows|heartbeat|scrub|read|renew)"
+    "|/v2/.*|/get-online-features"
 )
 
 
@@ -116,6 +116,8 @@ class Connection:
         return loads(self.send("GET", target, None).content)
 
     def post(self, target: str, body: Json, *, wait: float = _USUAL_WAIT, retry_for: float = 30) -> Json:
+        if _WRITES_ROWS.fullmatch(target.partition("?")[0]):
+            return self.write(target, body)
         if _BESIDE_THE_REGISTRY.fullmatch(target):
             return loads(self.send("POST", target, _given(body), wait=wait, retry_for=retry_for).content)
         return loads(self._change(target, dumps(_given(body)), wait, retry_for).content)
@@ -327,5 +329,5 @@ def _refusal(response: httpx.Response) -> FurrowError:
         return FurrowError(error["code"], error["message"], error.get("reasons", ()))
     except (ValueError, KeyError, TypeError):
         # A proxy that gave up on a node may have passed the call on.
-        code = "outcome_unknown" if response.status_code in _GATEWAY_FAILURES else "unavailable"
+        code = "outcome_unknown" if response.is_server_error else "unavailable"
         return FurrowError(code, f"{response.url} answered {response.status_code}, not as Furrow does")

@@ -109,7 +109,7 @@ public record Response(URI node, int status, List<Map.Entry<String, String>> hea
   }
 
   private ErrorCode codeOfStatus() {
-    if (status >= 502 && status <= 504) {
+    if (status >= 500) {
       return ErrorCode.OUTCOME_UNKNOWN;
     }
     return Arrays.stream(ErrorCode.values())

@@ -172,6 +172,20 @@ class OrderOfWritesTest {
     assertThat(tried).hasSizeLessThan(20);
   }
 
+  @Test
+  void aWriteThatAProxyGaveUpOnMayHaveBeenStored() {
+    node.answers = request -> new Reply(524, "<html>");
+    ClientConfig config =
+        ClientConfig.of(node.url().toString(), "secret").withTimeout(Duration.ofSeconds(5));
+
+    try (FurrowClient distant = new FurrowClient(config)) {
+      assertThat(
+              catchThrowableOfType(FurrowException.class, () -> distant.write("events", row("any")))
+                  .code())
+          .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+  }
+
   private static CompletableFuture<Void> onAThread(Runnable work) {
     return CompletableFuture.runAsync(work, task -> new Thread(task).start());
   }
