@@ -7,6 +7,8 @@ from typing import Any
 
 import pandas as pd
 from feast import Entity, FeatureStore, FeatureView, Field, FileSource, RepoConfig, ValueType
+from feast.feature_view import DUMMY_ENTITY
+from feast.on_demand_feature_view import on_demand_feature_view
 from feast.types import Bool, Int64
 
 url, token, folder = sys.argv[1:]
@@ -36,6 +38,17 @@ for name in ("feast_streamed", "feast_holed"):
     store.registry.apply_feature_view(view, store.project)
 
 
+@on_demand_feature_view(
+    sources=[view], schema=[Field(name="twice", dtype=Int64), Field(name="marked", dtype=Bool)]
+)
+def doubled(rows: pd.DataFrame) -> pd.DataFrame:
+    return pd.DataFrame({"twice": 2 * rows["ceiling"], "marked": rows["is_degraded"]})
+
+
+store.registry.apply_entity(DUMMY_ENTITY, store.project)
+store.registry.apply_feature_view(doubled, store.project)
+
+
 def look_up(*features: str) -> dict[str, Any] | str:
     try:
         return store.get_online_features(list(features), [{"holder": 1}, {"holder": 2}]).to_dict()
@@ -51,5 +64,7 @@ got = {
     "whole": look_up("feast_streamed:ceiling"),
     "unasked": look_up("feast_holed:ceiling"),
     "asked": look_up("feast_holed:ceiling", "feast_holed:is_degraded"),
+    "on demand": look_up("doubled:twice"),
+    "passed on": look_up("doubled:twice", "doubled:marked"),
 }
 print(json.dumps(got))

@@ -6,8 +6,10 @@ import subprocess
 import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from typing import Any
 
 import pandas as pd
+import pytest
 from conftest import Node
 
 import furrow
@@ -17,9 +19,9 @@ STREAM = {"feed": "stream", "watermark": "caught_up", "complete_from": "2020-01-
 DAY = timedelta(days=1)
 
 
-def test_feast_gets_whole_values_and_a_degraded_one_only_with_its_mark(
-    client: furrow.Client, node: Node, tmp_path: Path
-) -> None:
+@pytest.fixture(scope="module")
+def got(client: furrow.Client, node: Node, tmp_path_factory: pytest.TempPathFactory) -> Any:
+    tmp_path = tmp_path_factory.mktemp("feast")
     client.apply({"views": [VIEW | STREAM | {"name": "feast_streamed"}, VIEW | {"name": "feast_holed"}]})
     now = datetime.now(UTC)
     # The day between the loads may have had a newer row of holder 1.
@@ -34,8 +36,16 @@ def test_feast_gets_whole_values_and_a_degraded_one_only_with_its_mark(
 
     caller = [os.environ["FEAST_PYTHON"], "-E", Path(__file__).with_name("feast_caller.py")]
     printed = subprocess.check_output([*caller, node.url, node.token, tmp_path], cwd=tmp_path, text=True)
-    got = json.loads(printed.splitlines()[-1])
+    return json.loads(printed.splitlines()[-1])
 
+
+def test_feast_gets_whole_values_and_a_degraded_one_only_with_its_mark(got: Any) -> None:
     assert got["whole"] == {"holder": [1, 2], "ceiling": [900, None]}
     assert "409" in got["unasked"]
     assert got["asked"] == {"holder": [1, 2], "ceiling": [100, 200], "is_degraded": [True, False]}
+    assert got["passed on"] == {"holder": [1, 2], "twice": [200, 400], "marked": [True, False]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Feast asks for the mark itself, and drops it")
+def test_an_on_demand_view_gives_no_degraded_value_without_its_mark(got: Any) -> None:
+    assert "409" in got["on demand"]

@@ -127,6 +127,33 @@ class ProtocolsTest {
   }
 
   @Test
+  void feastsCreatedIsNoColumnOfTheTableAndALargeDoubleStaysOne() {
+    owner.apply(
+        """
+        views:
+          - {name: dated, version: 1, team: cards, entity: borrower, time: created, feed: stream, watermark: caught_up,
+             complete_from: 2020-01-01T00:00:00Z, features: {x: double}}
+          - {name: opened, version: 1, team: cards, entity: borrower, time: at, feed: stream, watermark: caught_up,
+             complete_from: 2020-01-01T00:00:00Z, features: {x: double, created: timestamp}}
+        """);
+    String write =
+        """
+        {"feature_view_name": "%s", "df": {"borrower": [51], "x": [1e19], "event_timestamp": ["%s"], "created": ["2026-01-01T00:00:00"]}}""";
+    String lookup = "{\"features\": [\"dated:x\"], \"entities\": {\"borrower\": [51]}}";
+
+    post("/write-to-online-store", write.formatted("dated", RECENT)).orThrow();
+    JsonNode column = post("/get-online-features", lookup).json().at("/results/1");
+    int status = post("/write-to-online-store", write.formatted("opened", RECENT)).status();
+
+    assertThat(
+            List.of(
+                column.at("/event_timestamps/0").asString(),
+                column.at("/values/0").isFloatingPointNumber(),
+                status))
+        .isEqualTo(List.of(RECENT, true, 400));
+  }
+
+  @Test
   void aFeatureServiceIsTheChampionsManifest() {
     JsonNode answer =
         post(

@@ -63,7 +63,6 @@ public final class FeastPush implements RouteGroup {
   /** The frame with each of the table's columns under its name. */
   private static Map<String, List<JsonNode>> byName(
       TableSchema table, Map<String, List<JsonNode>> df) {
-    ColumnBodies.length(df);
     FlatColumns flat =
         new FlatColumns(table, df::containsKey)
             .requireNoNamesake(
@@ -88,9 +87,12 @@ public final class FeastPush implements RouteGroup {
             ? named
             : catalog.table(ViewId.orFirstVersion(name));
     RowBodies.requireWriter(request, table);
-    FeastTimes times =
-        FeastTimes.of(
-            table.schema(), byName(table.schema(), required(push.df(), "df")), fromFeastsClient);
+    Map<String, List<JsonNode>> df = new LinkedHashMap<>(required(push.df(), "df"));
+    ColumnBodies.length(df);
+    if (fromFeastsClient && df.containsKey(FeastTimes.TIME_COLUMN)) {
+      df.remove("created"); // That client adds it to every write, for its own bookkeeping.
+    }
+    FeastTimes times = FeastTimes.of(table.schema(), byName(table.schema(), df), fromFeastsClient);
     Map<String, List<JsonNode>> columns = times.columns();
     RowReader reader = new RowReader(times.schema().withPaths(Map.of()));
     return ingest.write(

@@ -20,7 +20,7 @@ import tools.jackson.databind.node.NullNode;
  * so, and a timestamp feature as seconds since 1970.
  */
 record FeastTimes(TableSchema schema, Map<String, List<JsonNode>> columns) {
-  private static final String TIME_COLUMN = "event_timestamp";
+  static final String TIME_COLUMN = "event_timestamp";
   private static final String SECONDS = "s";
   private static final Pattern COUNT = Pattern.compile("\\s*-?\\d+(\\.\\d*)?\\s*");
   private static final Pattern FEASTS_SPELLING =

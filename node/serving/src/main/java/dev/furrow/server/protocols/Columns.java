@@ -14,6 +14,7 @@ import dev.furrow.core.Times;
 import dev.furrow.server.node.AnswerMemory;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Room;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +27,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.ValueNode;
 
 /** Answers a call about several entities by making one for each. */
 final class Columns {
@@ -39,6 +43,18 @@ final class Columns {
   private static final int BYTES_PER_VALUE = 512;
 
   private static final long MAX_VALUES = AnswerMemory.MAX_BYTES / BYTES_PER_VALUE;
+
+  private static final ObjectReader ANSWERS = Json.MAPPER.reader(new WithPoints());
+
+  /** The double 1.0E19 would be written again as plain digits, and pass for an integer. */
+  private static final class WithPoints extends JsonNodeFactory {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public ValueNode numberNode(BigDecimal value) {
+      return super.numberNode(value.scale() > 0 ? value : value.setScale(1));
+    }
+  }
 
   private Columns() {}
 
@@ -154,7 +170,7 @@ final class Columns {
           answer -> {
             // Only long texts outgrow the estimate: as strings, and twice more in the answer.
             AnswerMemory.grow(memory, 3 * received.addAndGet(answer.length));
-            return Json.MAPPER.readTree(answer);
+            return ANSWERS.readTree(answer);
           };
       List<CompletableFuture<JsonNode>> answers = new ArrayList<>();
       for (ObjectNode row : rows) {
