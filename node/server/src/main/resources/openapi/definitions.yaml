@@ -105,6 +105,8 @@ paths:
                   retired: {type: boolean}
                   retention: {type: string}
                   retained_from: {type: string, format: date-time, description: A read that needs older rows gets 410.}
+                  origin: {type: string, format: date-time, description: An older event is refused.}
+                  fixed_entity: {type: boolean}
                   omissible:
                     type: object
                     description: The fields that streamed rows may leave out.

@@ -2,10 +2,10 @@ package dev.furrow.cli;
 
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Receipt;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
-import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.files.InputFile;
@@ -44,10 +44,17 @@ final class IngestCommand extends Subcommand implements Runnable {
     List<InputFile> files = InputFile.list(paths);
     TableCommand.Columns table = TableCommand.columns(client(), target);
     TableSchema schema = options.applyTo(table.schema());
-    long now = Times.wallClock();
-    Consumer<Row> check = row -> RowChecks.requireNotFuture(schema, row.eventTime(), now);
-    RowInput input =
-        new RowInput(files, new RowReader(schema), table.omissible(), options, check, output());
+    RowReader reader = new RowReader(schema);
+    Consumer<Row> check =
+        table
+            .timeCheck(client())
+            .andThen(
+                _ -> {
+                  if (reader.isUpdate() && Boolean.FALSE.equals(table.fixedEntity())) {
+                    throw FurrowException.badInput(RowReader.MAY_MOVE);
+                  }
+                });
+    RowInput input = new RowInput(files, reader, table.omissible(), options, check, output());
     long rows = input.check();
     input.noteColumns();
     if (dryRun) {
@@ -77,12 +84,17 @@ final class IngestCommand extends Subcommand implements Runnable {
 
   private Receipt send(RowInput input) {
     FurrowClient client = client();
+    WritesUnderWay writes = WritesUnderWay.of(client);
     try {
-      return input.send(body -> client.writeAsync(target, body));
+      return input.send(body -> writes.start(() -> client.writeAsync(target, body)));
     } catch (FurrowException e) {
       throw e.code().retryable()
           ? Advice.add(e, "Some rows may be stored. Run the command again; none counts twice.")
-          : e;
+          : e.code() == ErrorCode.BAD_INPUT
+              ? Advice.add(
+                  e,
+                  "Other rows may be stored. Mend the files and run the command again; none counts twice.")
+              : e;
     }
   }
 }

@@ -10,12 +10,16 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
@@ -42,11 +46,16 @@ final class ModelCommand extends Subcommand {
       @Option(
               names = "--tolerance",
               description = "How far a score may be from its prediction. Default: 0.00001.")
-          @Nullable Double tolerance)
+          @Nullable Double tolerance,
+      @Mixin TextOptions options)
       throws IOException {
     String text = TextFiles.read(file);
-    JsonNode rows = predictions == null ? null : NumberFile.read(predictions, MAX_VERIFIED_ROWS);
-    String artifact = artifact(file, text);
+    JsonNode manifest = parse(text);
+    JsonNode rows =
+        predictions == null
+            ? null
+            : NumberFile.read(predictions, labels(manifest), options.csv(), MAX_VERIFIED_ROWS);
+    String artifact = artifact(file, manifest.at("/model/file"));
     JsonNode answer =
         client()
             .post(
@@ -126,16 +135,7 @@ final class ModelCommand extends Subcommand {
   }
 
   /** The file that {@code model.file} names, relative to the manifest, in Base64. */
-  private static @Nullable String artifact(Path manifest, String text) throws IOException {
-    JsonNode name;
-    try {
-      name =
-          new YAMLMapper()
-              .readTree(text.stripLeading().startsWith("{") ? text.replace('\t', ' ') : text)
-              .at("/model/file");
-    } catch (JacksonException e) {
-      return null; // The cluster reports what is wrong with the text, and on which line.
-    }
+  private static @Nullable String artifact(Path manifest, JsonNode name) throws IOException {
     if (!name.isString()) {
       return null;
     }
@@ -144,5 +144,34 @@ final class ModelCommand extends Subcommand {
       throw new FurrowException(ErrorCode.TOO_LARGE, file + " is over the limit of 64 MiB");
     }
     return Base64.getEncoder().encodeToString(Files.readAllBytes(file));
+  }
+
+  private static JsonNode parse(String text) {
+    try {
+      return new YAMLMapper()
+          .readTree(text.stripLeading().startsWith("{") ? text.replace('\t', ' ') : text);
+    } catch (JacksonException e) {
+      return MissingNode.getInstance(); // The cluster says what is wrong, and on which line.
+    }
+  }
+
+  /** The names by which the manifest's features go. */
+  private static List<String> labels(JsonNode manifest) {
+    return manifest
+        .path("features")
+        .valueStream()
+        .map(
+            feature ->
+                feature.isObject()
+                    ? feature.path("name").asString(reference(feature))
+                    : feature.asString(""))
+        .toList();
+  }
+
+  private static String reference(JsonNode feature) {
+    return Stream.of("via", "ago")
+        .filter(feature::has)
+        .map(key -> " " + key + " " + feature.path(key).asString(""))
+        .collect(Collectors.joining("", feature.path("ref").asString(""), ""));
   }
 }

@@ -10,7 +10,6 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
-import dev.furrow.core.Times;
 import dev.furrow.core.rows.Omissible;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowChecks;
@@ -159,15 +158,16 @@ final class Staging {
 
     int covered = session.client().get(path(id)).path("field_count").asInt();
     Omissible omissible = table.omissible().inLoad(schema, covered);
-    return new RowInput(files, reader, omissible, options, timeCheck(schema), session.output());
+    return new RowInput(files, reader, omissible, options, timeCheck(table), session.output());
   }
 
-  private Consumer<Row> timeCheck(TableSchema schema) {
+  private Consumer<Row> timeCheck(TableCommand.Columns table) {
+    Consumer<Row> ofTable = table.timeCheck(session.client());
     if (request.kind() == LoadState.Kind.PATCH || request.from() == null || request.to() == null) {
-      long now = Times.wallClock();
-      return row -> RowChecks.requireNotFuture(schema, row.eventTime(), now);
+      return ofTable;
     }
     TimeRange range = new TimeRange(request.from(), request.to());
-    return row -> RowChecks.requireWithin(schema, row.eventTime(), range);
+    Consumer<Row> ofLoad = row -> RowChecks.requireWithin(table.schema(), row.eventTime(), range);
+    return ofLoad.andThen(ofTable);
   }
 }

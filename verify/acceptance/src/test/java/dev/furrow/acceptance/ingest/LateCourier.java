@@ -22,6 +22,7 @@ final class LateCourier implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final HttpServer server;
   private final CompletableFuture<HttpRequest> kept = new CompletableFuture<>();
+  private volatile boolean breaks;
 
   LateCourier(LocalNode node) throws IOException {
     this.node = node;
@@ -34,6 +35,12 @@ final class LateCourier implements AutoCloseable {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
+  /** Once it keeps a write, it hangs up on everything, as a link that is down. */
+  CompletableFuture<?> breakAtFirstWrite() {
+    breaks = true;
+    return kept;
+  }
+
   /** Passes the kept write on, and returns the status of the node's answer. */
   int deliver() {
     return send(kept.resultNow()).statusCode();
@@ -41,6 +48,9 @@ final class LateCourier implements AutoCloseable {
 
   private void carry(HttpExchange exchange) throws IOException {
     try (exchange) {
+      if (breaks && kept.isDone()) {
+        return;
+      }
       HttpRequest request = copyOf(exchange);
       if (request.uri().getPath().equals("/v1/topology")) {
         return; // A client that learnt of the nodes could write past this proxy.
