@@ -41,7 +41,8 @@ final class Hedge<R> {
   }
 
   /**
-   * @param worthRacing asked of the latest node each time that {@code patience} runs out
+   * @param worthRacing asked of the latest node each time that {@code patience} runs out, if
+   *     another is left
    * @param silent asked then of each node that has yet to answer; nobody waits for those alone
    * @param whyEnded asked then too; once it gives a reason, that is the answer
    */
@@ -61,7 +62,8 @@ final class Hedge<R> {
               hedge.fail(ended);
               return;
             }
-            if (worthRacing.test(nodes.get(Math.min(hedge.asked.get(), nodes.size()) - 1))) {
+            int asked = hedge.asked.get();
+            if (asked < nodes.size() && worthRacing.test(nodes.get(asked - 1))) {
               hedge.askNext();
             }
             hedge.giveUpIfOnlyLeft(silent);

@@ -98,6 +98,7 @@ public final class ShardCalls {
   private final NotFoundCheck notFoundCheck;
   private final OwnDisk ownDisk = new OwnDisk(System::nanoTime);
   private final Copies copies;
+  private final HedgeBudget hedges = new HedgeBudget();
   private final Map<String, Registered> functions = new ConcurrentHashMap<>();
   private final Map<CallId, Ticket> running = new ConcurrentHashMap<>();
 
@@ -311,10 +312,13 @@ public final class ShardCalls {
       Ticket whole) {
     Catalog catalog = timeline.catalog();
     boolean awaited = pace == Pace.INTERACTIVE;
+    hedges.earn();
     return Hedge.race(
         nodes,
         patience,
-        node -> awaited || !timeline.liveNodes().contains(node),
+        node ->
+            !timeline.liveNodes().contains(node)
+                || (awaited && (copies.isSilent(node) || hedges.spend())),
         node -> awaited && copies.isSilent(node),
         whole::whyEnded,
         node -> {
@@ -334,7 +338,16 @@ public final class ShardCalls {
                   () ->
                       transport.send(address, CANCEL, new Bytes.Writer().int64(number).toArray()));
           if (awaited) {
-            var _ = attempt.whenComplete((_, failure) -> copies.note(node, began, failure));
+            var _ =
+                attempt.whenComplete(
+                    (_, failure) -> {
+                      copies.note(node, began, failure);
+                      if (failure == null
+                          && !node.equals(nodes.getFirst())
+                          && System.nanoTime() - began < patience.toNanos()) {
+                        hedges.refund();
+                      }
+                    });
           }
           return attempt;
         });

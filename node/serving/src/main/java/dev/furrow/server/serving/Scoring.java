@@ -31,12 +31,10 @@ import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Holders.Holder;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class Scoring implements RouteGroup {
   /** Inputs are kept in the decision log, which holds this much in a field. */
   private static final int MAX_BODY_BYTES = 32 << 10;
-
-  /** With this many on their way, the other copies are no better off than a lagging one here. */
-  private static final int MOST_FORWARDED = 32;
 
   private static final Duration DURABLE_WAIT = Duration.ofSeconds(4);
   private static final Duration ALIAS_WAIT = Duration.ofMillis(250);
@@ -66,8 +61,7 @@ public final class Scoring implements RouteGroup {
   private final OwnDisk ownDisk;
   private final Holders holders = new Holders();
   private final RecentCalls recentCalls = new RecentCalls();
-  private final AtomicInteger forwarded = new AtomicInteger();
-  private final Counter forwardedInAll;
+  private final Forwarding forwarding;
 
   public Scoring(
       Timeline timeline,
@@ -91,7 +85,7 @@ public final class Scoring implements RouteGroup {
     this.log = log;
     this.disclosures = disclosures;
     ownDisk = calls.ownDisk();
-    forwardedInAll = metrics.counter("furrow.forwarded.scores");
+    forwarding = new Forwarding(metrics);
     onAnyCopy =
         calls.cancellable(
             "score",
@@ -177,17 +171,28 @@ public final class Scoring implements RouteGroup {
   private CompletableFuture<byte[]> route(Question question, byte @Nullable [] body, long time) {
     int shard = timeline.shardMap().shardOf(question.request().entity());
     ShardStore local = shards.local(shard);
-    if (local != null
-        && !ownDisk.isShunned()
-        && local.readableAt() >= time
-        && (CatalogFreshness.isCurrent(timeline, local, time)
-            || forwarded.get() >= MOST_FORWARDED)) {
-      return ownDisk.race(
-          Ticket.current(),
-          attempt -> answerHere(shard, local, question, attempt),
-          () -> counted(callFor(question).elsewhere(shard, time, encode(question, body))));
+    Supplier<CompletableFuture<byte[]>> anywhere =
+        () ->
+            forwarding.counted(
+                callFor(question).on(question.request().entity(), time, encode(question, body)));
+    if (local == null || ownDisk.isShunned() || local.readableAt() < time) {
+      return anywhere.get();
     }
-    return counted(callFor(question).on(question.request().entity(), time, encode(question, body)));
+    Ticket ticket = Ticket.current();
+    Supplier<CompletableFuture<byte[]>> here =
+        () ->
+            ownDisk.race(
+                ticket,
+                attempt -> answerHere(shard, local, question, attempt),
+                () ->
+                    forwarding.counted(
+                        callFor(question).elsewhere(shard, time, encode(question, body))));
+    if (CatalogFreshness.isCurrent(timeline, local, time)) {
+      return here.get();
+    }
+    return forwarding.isBusy()
+        ? forwarding.hereUnlessStale(shard, here, () -> ticket.call(anywhere))
+        : anywhere.get();
   }
 
   private ShardCall<byte[], byte[]> callFor(Question question) {
@@ -199,12 +204,6 @@ public final class Scoring implements RouteGroup {
     return question.sharedInstant() == Times.NEVER
         ? encoded
         : new Bytes.Writer().sized(encoded).int64(question.sharedInstant()).toArray();
-  }
-
-  private CompletableFuture<byte[]> counted(CompletableFuture<byte[]> answer) {
-    forwarded.incrementAndGet();
-    forwardedInAll.increment();
-    return answer.whenComplete((_, _) -> forwarded.decrementAndGet());
   }
 
   /** Not on the peers' event loop, where scoring would hold up replication and heartbeats. */
