@@ -37,7 +37,7 @@ record RejectDiscard(Timeline timeline, Quarantine quarantine, RejectMarks marks
               .filter(reject -> entity == null || entity.text().equals(reject.entity()))
               .toList();
       marks.write(gone.stream().flatMap(reject -> reject.unmarkings(table.id())));
-      rejectPages.remove(gone);
+      rejectPages.discard(gone);
       discarded += gone.size();
     }
     // A slow write may have put a mark after a replay or a discard had dealt with its reject.

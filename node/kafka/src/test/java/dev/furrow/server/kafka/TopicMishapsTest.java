@@ -138,6 +138,19 @@ class TopicMishapsTest {
   }
 
   @Test
+  void aNewReaderSkipsTheTombstoneOfARejectedDeletion() {
+    defineSource("");
+    topic.send(
+        "1", row(1, DAY_AGO, 1).replace("Z", "").replace("}", ",\"__deleted\":true}"), node.now());
+    catchUp();
+    node.restartReader();
+    topic.send("1", null, node.now());
+    catchUp();
+    defineSource("time_zone: UTC,");
+    assertThat(node.replay().remaining()).isZero();
+  }
+
+  @Test
   void aMisplacedTombstoneIsNoticed() {
     assertMisplacedIsNoticed(null);
   }

@@ -242,6 +242,7 @@ class KafkaGapsTest {
             producer.commitTransaction();
           };
       commit.accept(new Event(2, 0, hourAgo, 1));
+      commit.accept(new Event(3, 0, hourAgo, 1));
       Event lost = new Event(0, 1, hourAgo, 9000);
       if (isProducersLast) {
         Futures.await(job.send(topic.record(lost)));
@@ -254,7 +255,7 @@ class KafkaGapsTest {
           .until(
               () -> {
                 commit.accept(new Event(other.incrementAndGet(), 0, hourAgo, 1));
-                return firstOffsetFrom(topic, 1) > 2;
+                return firstOffsetFrom(topic, 3) > 4;
               });
       configure(topic, Map.of("cleanup.policy", isProducersLast ? "compact" : "delete"));
       try (Accounts accounts = reading(topic, "")) {

@@ -4,6 +4,7 @@ import static dev.furrow.acceptance.ingest.Accounts.eventually;
 import static dev.furrow.acceptance.ingest.Accounts.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.acceptance.ingest.Accounts.Totals;
@@ -18,6 +19,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -283,6 +285,31 @@ class KafkaStreamingTest {
       eventually().until(() -> accounts.now() > sent + Times.SECOND);
       assertThatThrownBy(() -> accounts.score("strict", IN_PARTITION_0))
           .hasMessageContaining("behind");
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "a misplaced record waits")
+  void aMisplacedRecordThatIsUnreadMarksItsEntitysScore() {
+    try (TestTopic topic = KAFKA.topic("astray", 2);
+        Accounts accounts = KAFKA.reading(topic, "caught_up", "keyed_by_entity: true");
+        var holder = KAFKA.broker().producer(Map.of("transactional.id", topic.name))) {
+      accounts.register("tolerant");
+      accounts.awaitCaughtUp();
+      accounts.promote("tolerant");
+      holder.initTransactions();
+      holder.beginTransaction();
+      Futures.await(holder.send(topic.record(new Event(IN_PARTITION_1, 1, hourAgo, 1))));
+      topic.send(1, new Event(IN_PARTITION_0, 2, hourAgo, 1).json());
+      awaitSeconds(accounts, 7);
+      await()
+          .atMost(Duration.ofSeconds(10))
+          .during(Duration.ofSeconds(5))
+          .untilAsserted(
+              () ->
+                  assertThat(accounts.score("tolerant", IN_PARTITION_0).degraded())
+                      .as("a misplaced record waits")
+                      .isTrue());
     }
   }
 
