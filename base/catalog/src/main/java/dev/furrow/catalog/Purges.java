@@ -28,6 +28,11 @@ public record Purges(Purge done, List<Purge> open) {
         .reduce(Purge.NONE, (_, later) -> later);
   }
 
+  /** Only an old disk, a restore or a new copy has a store that is behind this one. */
+  public Purge lastToLeaveNodes() {
+    return open.stream().filter(Purge::hasLeftNodes).reduce(done, (_, later) -> later);
+  }
+
   public Purges begin(Purge next) {
     return next.succeeds(latest()) ? endingWith(next) : this;
   }

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A purge finishes an erasure only if all of its rows were in the shards by the purge's
  *       instant, and may be removed. Otherwise it holds it, and is repeated once that has changed.
+ *   <li>None begins while a node is at work on the last, which it would keep from ending.
  *   <li>It has left the nodes only when every node, up or not, has said twice in a row that it is
  *       clean. Once would miss a copy that moved between two answers.
  *   <li>It is done only when the archive has nothing from before then, and no node caches any.
@@ -81,30 +82,53 @@ public final class PurgeCoordinator implements AutoCloseable {
    */
   public void purgeNow() {
     long now = Futures.await(timeline.barrier());
-    if (!Removals.unfinishedBy(purges().latest(), now, timeline.catalog()).isEmpty()
-        || haveHorizonsMoved()) {
-      submit(new Command.BeginPurge(survey(now)));
-    }
-    while (leaveNodes()) {
-      LockSupport.parkNanos(PAUSE.toNanos() / 4);
+    boolean hasBegunOne = false;
+    while (purges().lastToLeaveNodes().through() < now) {
+      Purge last = purges().latest();
+      if (leaveNodes()) {
+        LockSupport.parkNanos(PAUSE.toNanos() / 4);
+      } else if (purges().latest().instant() == last.instant()) {
+        if (hasBegunOne || last.through() >= now || !leavesWork(last, now)) {
+          break;
+        }
+        hasBegunOne = beginAfter(last);
+      }
     }
     for (int left = HURRIED_SWEEPS; left > 0 && !leaveArchive(Duration.ZERO); left--) {
       LockSupport.parkNanos(PAUSE.toNanos());
     }
   }
 
+  private boolean leavesWork(Purge last, long through) {
+    return !Removals.unfinishedBy(last, through, timeline.catalog()).isEmpty()
+        || haveHorizonsMoved();
+  }
+
+  /** Begins a purge of all that is erased by now, unless someone else has begun one meanwhile. */
+  private synchronized boolean beginAfter(Purge last) {
+    if (purges().latest().instant() != last.instant()) {
+      return false;
+    }
+    Purge next = survey(Futures.await(timeline.barrier()));
+    if (purges().latest().instant() != last.instant()) {
+      return false;
+    }
+    submit(new Command.BeginPurge(next));
+    return true;
+  }
+
   private void stepIfLeader() {
     if (!timeline.isLeader()) {
       return;
     }
-    var _ = leaveNodes();
+    boolean isAtWork = leaveNodes();
     long now = timeline.time();
     Purge latest = purges().latest();
-    if (ageOfOldest(one -> one.at() > latest.through()) >= GATHERS_FOR
+    if ((!isAtWork && ageOfOldest(one -> one.at() > latest.through()) >= GATHERS_FOR)
         || (latest.hasLeftNodes()
             && now - latest.instant() >= GATHERS_FOR
             && haveHorizonsMoved())) {
-      submit(new Command.BeginPurge(survey(now)));
+      var _ = beginAfter(latest);
     } else if (!latest.holds().isEmpty()
         && latest.hasLeftNodes()
         && isTimeAgain(surveyedAt, now - latest.leftNodesAt())) {
