@@ -4,7 +4,6 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Sha256;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
@@ -18,13 +17,14 @@ final class Placeholders {
 
   private Placeholders() {}
 
-  static RowBatch forErased(RowBatch rows, TableSchema schema, Catalog catalog) {
+  static RowBatch forErased(RowBatch rows, TableSchema schema, Catalog catalog, long loadBegunAt) {
     long salt = catalog.cluster().createdAt();
     return catalog
         .erased(schema.id())
         .replace(
             rows,
-            Times.NEVER,
+            // Or a chunk that is sent again would count twice. Later erasures wait for the load.
+            loadBegunAt,
             (kept, row) -> {
               String digest =
                   Sha256.hex(

@@ -168,7 +168,7 @@ final class Stager {
           }
         });
     Present.requireNotFuture(timeline, schema, batch);
-    RowBatch kept = Placeholders.forErased(batch, schema, timeline.catalog());
+    RowBatch kept = Placeholders.forErased(batch, schema, timeline.catalog(), begun.begunAt());
     return new Chunk(rows, kept.splitByShard(timeline.shardMap()));
   }
 
