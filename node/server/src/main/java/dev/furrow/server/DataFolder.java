@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.furrow.catalog.Sha256;
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.FurrowException;
 import dev.furrow.net.LocalNode;
 import java.io.IOException;
@@ -18,7 +19,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 
 /** Keeps a data folder to one process, and to the node and cluster that first used it. */
 final class DataFolder {
-  private static final String OWNER_FILE = "owner";
   private static final int MAX_BYTES = 512;
 
   private DataFolder() {}
@@ -27,7 +27,7 @@ final class DataFolder {
   static AutoCloseable claim(Path folder, LocalNode self) throws IOException {
     Files.createDirectories(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Path path = folder.resolve(OWNER_FILE);
+    Path path = DataPlace.OWNER.in(folder);
     FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
     if (file.tryLock() == null) {
       throw FurrowException.refused("another node is running on " + folder);

@@ -3,7 +3,6 @@ package dev.furrow.server;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.backup.ArchiveSeeds;
 import dev.furrow.backup.FolderSeeds;
-import dev.furrow.core.Futures;
 import dev.furrow.features.Checkpoints;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.NettyTransport;
@@ -78,6 +77,7 @@ import dev.furrow.server.purge.NodePurge;
 import dev.furrow.server.purge.Obstacles;
 import dev.furrow.server.purge.PurgeCalls;
 import dev.furrow.server.purge.PurgeCoordinator;
+import dev.furrow.server.purge.RequestTraces;
 import dev.furrow.server.rehearsal.Rehearsals;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.scoresets.ScoreSetRoutes;
@@ -348,11 +348,7 @@ final class Node implements AutoCloseable {
 
     WarmUp warmUp = own(new WarmUp(dataFolder, timeline, shards, models, evaluators));
     addAdministration(rehearsals, warmUp);
-    return () -> {
-      Futures.await(logs.drain());
-      rehearsals.saveCalls();
-      warmUp.deleteScratch();
-    };
+    return new RequestTraces(logs, rehearsals::saveCalls, warmUp::deleteScratch)::settle;
   }
 
   private KafkaIngest addIngest(

@@ -1,6 +1,7 @@
 package dev.furrow.server;
 
 import ch.qos.logback.classic.LoggerContext;
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.Durations;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
@@ -132,7 +133,7 @@ final class NodeCommand implements Callable<Integer> {
   /** The system properties are for experiments and fault tests; see docs/internals/settings.md. */
   private TimelineSettings timelineSettings(CompletableFuture<String> halted) {
     TimelineSettings settings =
-        TimelineSettings.of(identityFolder, dataFolder.resolve("timeline"), halted::complete);
+        TimelineSettings.of(identityFolder, DataPlace.TIMELINE.in(dataFolder), halted::complete);
     if (join != null) {
       settings = settings.withContact(NodeAddress.parse(join));
     }

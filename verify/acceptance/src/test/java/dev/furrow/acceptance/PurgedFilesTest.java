@@ -9,6 +9,7 @@ import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Request;
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.Json;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -119,6 +121,9 @@ class PurgedFilesTest {
     assertPurged("annq7x");
     assertThat(filesWith(KEPT).toString())
         .contains(".dict", ".summary", "table1-", "table2-", "table5-", "table10-");
+
+    send(malformed("annq7x", now() - Times.MINUTE * 30), malformed(KEPT, now()));
+    assertThat(filesWith("annq7x")).as("after her old record has come again").isEmpty();
   }
 
   @Test
@@ -198,6 +203,21 @@ class PurgedFilesTest {
               return awaited().isEmpty();
             });
     assertPurged("cleq7x");
+  }
+
+  private static String malformed(String name, long time) {
+    return Json.MAPPER
+        .writeValueAsString(row(name, time))
+        .replaceFirst("\"cents\":\\d+", "\"cents\":\"none\"");
+  }
+
+  @Test
+  @Order(4)
+  void aDataFolderHasOnlyPlacesThatAPurgeKnowsOf() {
+    Path folder = Path.of(CLUSTER.nodes().node("n1").dataDir());
+    assertThat(List.of(folder.toFile().list()))
+        .map(name -> folder.resolve(name.replaceFirst("\\.next$", "")))
+        .isSubsetOf(Stream.of(DataPlace.values()).map(place -> place.in(folder)).toList());
   }
 
   private static void assertPurged(String name) {

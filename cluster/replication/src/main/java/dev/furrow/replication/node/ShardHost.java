@@ -4,6 +4,7 @@ import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.Bytes;
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.StreamBeat;
@@ -136,7 +137,7 @@ public final class ShardHost implements Shards, AutoCloseable {
       Runnable reportSoon,
       Options options)
       throws IOException {
-    this.shardsFolder = Files.createDirectories(dataFolder.resolve("shards"));
+    this.shardsFolder = Files.createDirectories(DataPlace.SHARDS.in(dataFolder));
     this.storage = storage;
     this.reportSoon = reportSoon;
     peers = new Peers(node, transport);
@@ -151,7 +152,7 @@ public final class ShardHost implements Shards, AutoCloseable {
     inquiries = new Inquiries(peers);
     readers = new ReadWaiters(peers, this::local);
     jobs = new Jobs(turns, readers::check);
-    Path walFolder = dataFolder.resolve("wal");
+    Path walFolder = DataPlace.LOG.in(dataFolder);
     wal =
         new WriteAheadLog(
             walFolder, options.retainedLogBytes(), options.tick(), options.disk(), this::onSync);

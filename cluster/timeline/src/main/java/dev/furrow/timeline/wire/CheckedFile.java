@@ -36,13 +36,23 @@ public record CheckedFile<T>(Path path, Class<T> type) {
     return null;
   }
 
+  /** Also what a write that was cut short has left. */
+  public void delete() throws IOException {
+    Files.deleteIfExists(unfinished());
+    Files.deleteIfExists(path);
+  }
+
+  private Path unfinished() {
+    return path.resolveSibling(path.getFileName() + ".next");
+  }
+
   /** Replaces the file atomically and durably. */
   public void write(T value) throws IOException {
     byte[] body = Messages.encode(value);
     ByteBuffer bytes =
         ByteBuffer.wrap(
             new Bytes.Writer().int32(Bytes.checksum(body)).raw(body, 0, body.length).toArray());
-    Path next = path.resolveSibling(path.getFileName() + ".next");
+    Path next = unfinished();
     try (FileChannel out =
         FileChannel.open(
             next,

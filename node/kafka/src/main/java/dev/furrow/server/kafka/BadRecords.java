@@ -3,6 +3,7 @@ package dev.furrow.server.kafka;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
@@ -77,7 +78,7 @@ final class BadRecords {
 
   /**
    * Returns the reject as it is to be filed, or null if that falls to whoever feeds its entity's
-   * shard.
+   * shard, or an erasure has taken it.
    */
   private @Nullable Reject mark(
       Reject reject, ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
@@ -92,6 +93,11 @@ final class BadRecords {
       return reject;
     }
     countGood(record);
+    long writtenAt = record.timestamp() < 0 ? Times.NEVER : reject.time();
+    if (ErasedRows.covers(
+        context.destination().erasedAt(mark.entity()), mark.latest(), writtenAt)) {
+      return null;
+    }
     context.checkPlace(mark.entity(), record.partition());
     long completeFrom =
         Objects.requireNonNull(context.assignment().table().stream()).completeFrom();

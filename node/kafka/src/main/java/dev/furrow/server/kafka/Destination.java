@@ -1,6 +1,8 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.tables.UnnamedFields;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import java.util.BitSet;
 import java.util.List;
@@ -26,6 +28,11 @@ interface Destination {
   /** Whether a record's row is in the {@link ErasedBacklog}. */
   default boolean hasErased(Row row, long stampMillis, long now) {
     return false;
+  }
+
+  /** The entity's last erasure, or {@link Times#BEGINNING}. */
+  default long erasedAt(EntityKey entity) {
+    return Times.BEGINNING;
   }
 
   /** Notes that so many new rows went to the feeds. */

@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.definitions.KafkaProperties;
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.FurrowException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +16,7 @@ import java.util.Map;
 record Secrets(Path folder) {
   static Secrets ofNode(Path dataFolder) {
     String chosen = System.getenv("FURROW_SECRETS_DIR");
-    return new Secrets(chosen == null ? dataFolder.resolve("secrets") : Path.of(chosen));
+    return new Secrets(chosen == null ? DataPlace.SECRETS.in(dataFolder) : Path.of(chosen));
   }
 
   Map<String, String> resolve(String team, Map<String, String> properties) {

@@ -4,8 +4,10 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.UnnamedFields;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.registry.Command;
 import dev.furrow.server.ingest.NamedFields;
@@ -106,6 +108,11 @@ final class Storing implements Destination {
   @Override
   public boolean hasErased(Row row, long stampMillis, long now) {
     return ErasedBacklog.has(row, stampMillis, timeline.catalog(), table.id(), now);
+  }
+
+  @Override
+  public long erasedAt(EntityKey entity) {
+    return timeline.catalog().erased(table.id()).erasedAt(entity, Times.NEVER);
   }
 
   @Override

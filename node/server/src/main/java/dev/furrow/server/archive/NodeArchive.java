@@ -6,6 +6,7 @@ import dev.furrow.archive.Archive;
 import dev.furrow.archive.ArchiveException;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.ArchiveUrl;
@@ -27,7 +28,7 @@ public final class NodeArchive implements ArchiveCache.Origin, AutoCloseable {
 
   public NodeArchive(Supplier<Catalog> catalog, Path dataFolder) throws IOException {
     this.catalog = catalog;
-    scratch = dataFolder.resolve("archive-scratch");
+    scratch = DataPlace.ARCHIVE_SCRATCH.in(dataFolder);
     FileTrees.delete(scratch);
     Files.createDirectories(scratch);
     // Its index takes a 400th of this from the heap.

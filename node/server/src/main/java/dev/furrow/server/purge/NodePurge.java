@@ -1,6 +1,7 @@
 package dev.furrow.server.purge;
 
 import dev.furrow.catalog.Purge;
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
@@ -88,7 +89,7 @@ public final class NodePurge implements AutoCloseable {
     this.shards = shards;
     this.archive = archive;
     this.daily = daily;
-    logMark = new CheckedFile<>(dataFolder.resolve("wal-purged"), LogMark.class);
+    logMark = new CheckedFile<>(DataPlace.LOG_PURGED.in(dataFolder), LogMark.class);
     logPurged = logMark.read() instanceof LogMark mark ? mark.instant : 0;
     threads = upkeep.counting(pool);
     schedule = new Periodic("purge-node", PAUSE, this::purgeIfBehind);
@@ -155,7 +156,9 @@ public final class NodePurge implements AutoCloseable {
   private void purge(Purge purge) {
     List<Integer> behind = behind(purge.instant());
     if (!behind.isEmpty() || logEndOf != purge.instant() || logEnd.isCompletedExceptionally()) {
-      markLog(0); // A copy that is behind may have brought old entries along.
+      if (!behind(logPurged).isEmpty()) {
+        markLog(0); // That copy may have brought old entries along.
+      }
       logEndOf = purge.instant();
       logEnd =
           CompletableFuture.allOf(

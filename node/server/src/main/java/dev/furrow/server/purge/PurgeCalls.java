@@ -29,7 +29,10 @@ public final class PurgeCalls {
     STANDING,
     DROP_LOG,
     RENEW_ROOTS,
-    /** Like {@link #STANDING}, once the node has emptied its cache of the archive. */
+    /**
+     * Like {@link #STANDING}, once the node has settled again, and emptied its cache of the
+     * archive.
+     */
     LAST_LOOK
   }
 
@@ -65,6 +68,8 @@ public final class PurgeCalls {
                 yield Standing.CLEAN;
               }
               case LAST_LOOK -> {
+                Futures.await(timeline.barrier());
+                settle.run(); // The node may be on another disk by now.
                 cache.empty();
                 yield node.standing(question.instant);
               }

@@ -1,5 +1,6 @@
 package dev.furrow.server.simulation;
 
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import java.io.IOException;
@@ -17,7 +18,7 @@ public final class SimulatedClock {
   private volatile long behind;
 
   public SimulatedClock(Path dataFolder, Duration behindAtFirst) throws IOException {
-    file = dataFolder.resolve("simulated-clock");
+    file = DataPlace.SIMULATED_CLOCK.in(dataFolder);
     behind =
         Files.exists(file)
             ? Times.wallClock() - Times.parse(Files.readString(file))

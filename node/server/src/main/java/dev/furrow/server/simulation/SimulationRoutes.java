@@ -3,6 +3,7 @@ package dev.furrow.server.simulation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.furrow.catalog.access.Role;
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Miniature;
@@ -70,7 +71,7 @@ public final class SimulationRoutes implements RouteGroup {
     routes.post("/v1/simulation/upkeep", administrator, _ -> finishUpkeep(true));
     routes.post("/v1/simulation/wait", administrator, _ -> finishUpkeep(false));
     routes.get(
-        "/v1/simulation/cache", administrator, _ -> PageCache.of(dataFolder.resolve("shards")));
+        "/v1/simulation/cache", administrator, _ -> PageCache.of(DataPlace.SHARDS.in(dataFolder)));
   }
 
   private Status status() {

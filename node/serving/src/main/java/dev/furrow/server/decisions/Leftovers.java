@@ -4,7 +4,6 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.timeline.wire.CheckedFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.slf4j.Logger;
@@ -42,7 +41,7 @@ final class Leftovers {
   boolean replace(List<Write> writes) {
     try {
       if (writes.isEmpty()) {
-        Files.deleteIfExists(file.path());
+        file.delete();
       } else {
         file.write(new Saved(writes));
         LOG.warn("Some entries are not stored yet, and wait in {} for the next start", file.path());

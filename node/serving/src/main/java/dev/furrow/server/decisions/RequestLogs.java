@@ -1,11 +1,11 @@
 package dev.furrow.server.decisions;
 
+import dev.furrow.core.DataPlace;
 import dev.furrow.net.LocalNode;
 import dev.furrow.replication.Shards;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -21,10 +21,25 @@ public final class RequestLogs implements AutoCloseable {
   public RequestLogs(
       LocalNode self, Path dataFolder, Timeline timeline, Shards shards, MeterRegistry metrics) {
     decisions =
-        new ShardedLog<>("decision", Decision.TABLE, dataFolder, writer, timeline, shards, metrics);
+        new ShardedLog<>(
+            "decision",
+            Decision.TABLE,
+            (erased, row) -> erased.test(Decision.of(row)),
+            DataPlace.UNSTORED_DECISIONS.in(dataFolder),
+            writer,
+            timeline,
+            shards,
+            metrics);
     disclosures =
         new ShardedLog<>(
-            "disclosure", Disclosure.TABLE, dataFolder, writer, timeline, shards, metrics);
+            "disclosure",
+            Disclosure.TABLE,
+            (erased, row) -> erased.test(Disclosure.of(row)),
+            DataPlace.UNSTORED_DISCLOSURES.in(dataFolder),
+            writer,
+            timeline,
+            shards,
+            metrics);
     stops = new UncleanStops(self, dataFolder, timeline, writer);
   }
 
@@ -34,11 +49,6 @@ public final class RequestLogs implements AutoCloseable {
 
   public ShardedLog<Disclosure> disclosures() {
     return disclosures;
-  }
-
-  /** Completes once all that was recorded so far is in the shards. */
-  public CompletableFuture<Void> drain() {
-    return CompletableFuture.allOf(decisions.drain(), disclosures.drain());
   }
 
   @Override

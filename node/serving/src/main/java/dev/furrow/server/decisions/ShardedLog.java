@@ -2,12 +2,15 @@ package dev.furrow.server.decisions;
 
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
 import dev.furrow.core.StreamBeat;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.ShardBudget;
 import dev.furrow.replication.Shards;
+import dev.furrow.store.RowVersion;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -24,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers entries by shard, and writes them in batches, like any rows, until they are stored. */
@@ -40,7 +44,8 @@ public final class ShardedLog<T extends Logged> {
   /** So many that two busy threads seldom share one. */
   private static final int INTAKES = 64;
 
-  private record Batch(int shard, ShardWrite write, CompletableFuture<Void> stored) {}
+  private record Batch(
+      int shard, ShardWrite write, boolean isLeftover, CompletableFuture<Void> stored) {}
 
   private final Timeline timeline;
   private final Shards allShards;
@@ -48,6 +53,7 @@ public final class ShardedLog<T extends Logged> {
   private final Leftovers leftovers;
   private final String name;
   private final TableSchema table;
+  private final BiPredicate<ErasedDecisions, RowVersion> isErased;
   private final Map<Long, Batch> underWay = new ConcurrentHashMap<>();
   private final Intake[] intakes = new Intake[INTAKES];
 
@@ -66,20 +72,22 @@ public final class ShardedLog<T extends Logged> {
   ShardedLog(
       String name,
       TableSchema table,
-      Path dataFolder,
+      BiPredicate<ErasedDecisions, RowVersion> isErased,
+      Path leftoversFile,
       ScheduledExecutorService writer,
       Timeline timeline,
       Shards allShards,
       MeterRegistry metrics) {
     this.name = name;
     this.table = table;
+    this.isErased = isErased;
     this.writer = writer;
     this.timeline = timeline;
     this.allShards = allShards;
     unstored =
         new ShardBudget(Runtime.getRuntime().maxMemory() / 32, () -> timeline.shardMap().count());
     Arrays.setAll(intakes, _ -> new Intake(table, unstored));
-    leftovers = new Leftovers(dataFolder.resolve("unstored-" + name + "s"));
+    leftovers = new Leftovers(leftoversFile);
     List<Leftovers.Write> left = leftovers.read();
 
     writer.execute(() -> resend(left));
@@ -127,8 +135,8 @@ public final class ShardedLog<T extends Logged> {
     writer.execute(this::flush);
   }
 
-  /** Completes once every entry so far is stored, those from before a restart too. */
-  CompletableFuture<Void> drain() {
+  /** Completes once every entry so far is stored, and no longer in a file of leftovers. */
+  public CompletableFuture<Void> drain() {
     return CompletableFuture.supplyAsync(
             () -> {
               collect();
@@ -138,13 +146,20 @@ public final class ShardedLog<T extends Logged> {
                   .toArray(CompletableFuture<?>[]::new);
             },
             writer)
-        .thenCompose(CompletableFuture::allOf);
+        .thenCompose(CompletableFuture::allOf)
+        .thenRunAsync(
+            () -> {
+              if (closed || !leftovers.replace(List.of())) {
+                throw FurrowException.unavailable("can't delete the unstored " + name + "s");
+              }
+            },
+            writer);
   }
 
   private void resend(List<Leftovers.Write> left) {
     List<CompletableFuture<Void>> all = new ArrayList<>();
     for (Leftovers.Write write : left) {
-      Batch batch = new Batch(write.shard(), write.decode(), new CompletableFuture<>());
+      Batch batch = new Batch(write.shard(), write.decode(), true, new CompletableFuture<>());
       unstored.add(write.shard(), write.encoded().length);
       outbox(write.shard()).submit(batch, write.encoded().length);
       all.add(batch.stored());
@@ -157,6 +172,37 @@ public final class ShardedLog<T extends Logged> {
               }
             },
             writer);
+  }
+
+  private ShardWrite withoutErased(ShardWrite write) {
+    ErasedDecisions erased = new ErasedDecisions(timeline.catalog());
+    RowBatch rows = write.rows();
+    RowBatch.Builder kept = new RowBatch.Builder(rows.types());
+    for (int row = 0; row < rows.size(); row++) {
+      if (!isErased.test(erased, asStored(rows, row))) {
+        kept.add(rows, row);
+      }
+    }
+    return ShardWrite.streamed(
+        table.id(), kept.size() == 0 ? RowBatch.EMPTY : kept.build(), List.of());
+  }
+
+  private static RowVersion asStored(RowBatch rows, int row) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int field = 0; field < rows.fieldCount(); field++) {
+      Object value = rows.boxed(field, row);
+      values.add(
+          value == null || value instanceof String ? value : (Object) rows.value(field, row));
+    }
+    return new RowVersion(
+        rows.entity(row),
+        rows.eventTime(row),
+        rows.numericId(row),
+        Times.NEVER,
+        0,
+        false,
+        RowVersion.Standing.CURRENT,
+        values);
   }
 
   /** All nodes write at the same moments, so that their batches share a sync and a cut. */
@@ -260,7 +306,7 @@ public final class ShardedLog<T extends Logged> {
         return;
       }
       ShardWrite write = ShardWrite.streamed(table.id(), rows.build(), List.of());
-      submit(new Batch(shard, write, stored), countedBytes);
+      submit(new Batch(shard, write, false, stored), countedBytes);
       lastSize = rows.size();
       rows = null;
       countedBytes = 0;
@@ -318,7 +364,14 @@ public final class ShardedLog<T extends Logged> {
     }
 
     private CompletableFuture<Void> store(Batch batch) {
-      return allShards.write(shard, batch.write()).thenRun(() -> batch.stored().complete(null));
+      // A disk may be of any age, and no purge returns to a key that it has finished with.
+      CompletableFuture<?> written =
+          batch.isLeftover()
+              ? Futures.attempt(timeline::barrier)
+                  .thenComposeAsync(
+                      _ -> allShards.write(shard, withoutErased(batch.write())), writer)
+              : allShards.write(shard, batch.write());
+      return written.thenRun(() -> batch.stored().complete(null));
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.furrow.server.decisions;
 
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.core.DataPlace;
 import dev.furrow.net.LocalNode;
 import dev.furrow.registry.Command;
 import dev.furrow.timeline.Timeline;
@@ -33,7 +34,7 @@ final class UncleanStops {
     this.self = self;
     this.timeline = timeline;
     this.timer = timer;
-    file = new CheckedFile<>(dataFolder.resolve("logging-decisions"), Running.class);
+    file = new CheckedFile<>(DataPlace.LOGGING_DECISIONS.in(dataFolder), Running.class);
     unreported = Files.exists(file.path());
     if (unreported) {
       reportSoon();

@@ -1,11 +1,13 @@
 package dev.furrow.server.serving;
 
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import dev.furrow.timeline.Timeline;
 import dev.furrow.timeline.wire.CheckedFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,8 @@ public final class CallKeeping implements AutoCloseable {
    */
   private record Kept(List<RecentCalls.Heard> calls, @Micros long forgottenBefore) {}
 
+  private static final long UNSAVED = -1;
+
   private final CheckedFile<Kept> file;
   private final RecentCalls calls;
   private final Timeline timeline;
@@ -40,7 +44,7 @@ public final class CallKeeping implements AutoCloseable {
   public CallKeeping(Path dataFolder, RecentCalls calls, Timeline timeline) {
     this.calls = calls;
     this.timeline = timeline;
-    file = new CheckedFile<>(dataFolder.resolve("recent-calls"), Kept.class);
+    file = new CheckedFile<>(DataPlace.RECENT_CALLS.in(dataFolder), Kept.class);
     Kept kept = load();
     kept.calls().forEach(calls::learn);
     savedRevision = calls.revision();
@@ -57,6 +61,8 @@ public final class CallKeeping implements AutoCloseable {
   public void saveNow() {
     if (CompletableFuture.supplyAsync(
             () -> {
+              savedRevision =
+                  UNSAVED; // The file may have calls that were since replaced in memory.
               save();
               return failing;
             },
@@ -85,8 +91,8 @@ public final class CallKeeping implements AutoCloseable {
       calls.forgetErased(timeline.catalog().erasures());
       long revision = calls.revision();
       long forgottenBefore = firstMinute.forgottenBefore();
-      boolean wasCalled = revision > 0;
-      if (wasCalled && (revision != savedRevision || forgottenBefore != savedForgottenBefore)) {
+      boolean needsFile = revision > 0 || (savedRevision == UNSAVED && Files.exists(file.path()));
+      if (needsFile && (revision != savedRevision || forgottenBefore != savedForgottenBefore)) {
         file.write(new Kept(calls.digest(_ -> true).calls(), forgottenBefore));
         savedRevision = revision;
         savedForgottenBefore = forgottenBefore;

@@ -7,6 +7,7 @@ import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FeatureNames;
 import dev.furrow.core.FurrowException;
@@ -78,7 +79,7 @@ public final class WarmUp implements AutoCloseable {
 
   public WarmUp(
       Path dataFolder, Timeline timeline, Shards shards, Models models, Evaluators evaluators) {
-    scratch = dataFolder.resolve("warm-up");
+    scratch = DataPlace.WARM_UP.in(dataFolder);
     this.timeline = timeline;
     this.shards = shards;
     this.models = models;

@@ -1,0 +1,33 @@
+package dev.furrow.core;
+
+import java.nio.file.Path;
+
+/**
+ * Every entry of a node's data folder. A purge has a case for each, so a new one does not compile
+ * until it says how an erased key leaves it.
+ */
+public enum DataPlace {
+  OWNER("owner"),
+  TIMELINE("timeline"),
+  SECRETS("secrets"),
+  SIMULATED_CLOCK("simulated-clock"),
+  SHARDS("shards"),
+  LOG("wal"),
+  LOG_PURGED("wal-purged"),
+  ARCHIVE_SCRATCH("archive-scratch"),
+  LOGGING_DECISIONS("logging-decisions"),
+  UNSTORED_DECISIONS("unstored-decisions"),
+  UNSTORED_DISCLOSURES("unstored-disclosures"),
+  RECENT_CALLS("recent-calls"),
+  WARM_UP("warm-up");
+
+  private final String fileName;
+
+  DataPlace(String fileName) {
+    this.fileName = fileName;
+  }
+
+  public Path in(Path dataFolder) {
+    return dataFolder.resolve(fileName);
+  }
+}

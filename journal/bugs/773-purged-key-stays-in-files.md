@@ -1,0 +1,15 @@
+# An erasure showed `purged` while files had the key
+
+**Found by** a tester (a model).
+
+**How it showed.** In three ways: `recent-calls` kept a request, an old disk put a decision back on every copy, and a malformed record that came again was kept as a reject.
+
+**Cause.** A call that a later one replaced in memory raised no revision, so the file was not written again. Unstored entries were resent with no look at the erasures, and no purge returns to a finished key. Rejects went round the rule that drops an erased key's rows.
+
+**Fix.** A purge always writes `recent-calls`. Unstored entries are sifted by a current catalog at each attempt. A reject is dropped with its mark if it is dated or stamped up to the erasure. Nodes settle again before a purge is done, and delete half-written files too. `DataPlace` names each entry of a data folder, and `RequestTraces` does not compile without a case for it.
+
+**What stays.** A record that comes after the erasure, and whose entity can't be read or which may be a new row, is still a reject.
+
+**Tests.** `PurgedRequestsTest` and `PurgedFilesTest` plant texts and search every file. The second also fails on an entry that `DataPlace` lacks.
+
+**Cost.** Two more writes of a small file for each purge.

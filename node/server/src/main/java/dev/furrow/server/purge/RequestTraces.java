@@ -1,0 +1,32 @@
+package dev.furrow.server.purge;
+
+import dev.furrow.core.DataPlace;
+import dev.furrow.core.Futures;
+import dev.furrow.server.decisions.RequestLogs;
+
+/** Takes erased keys out of the places that {@link NodePurge} does not see to. */
+public record RequestTraces(RequestLogs logs, Runnable saveCalls, Runnable deleteWarmUp) {
+  private static final Runnable NOTHING = () -> {};
+
+  /** Call it with a catalog that has the erasures. */
+  public void settle() {
+    for (DataPlace place : DataPlace.values()) {
+      stepFor(place).run();
+    }
+  }
+
+  private Runnable stepFor(DataPlace place) {
+    return switch (place) {
+      // These never have a key. The registry has only digests.
+      case OWNER, TIMELINE, SECRETS, SIMULATED_CLOCK, LOG_PURGED, LOGGING_DECISIONS -> NOTHING;
+      // A node is not clean until it has purged these.
+      case SHARDS, LOG -> NOTHING;
+      // Its cache is emptied at the last look, since reads fill it until then.
+      case ARCHIVE_SCRATCH -> NOTHING;
+      case UNSTORED_DECISIONS -> () -> Futures.await(logs.decisions().drain());
+      case UNSTORED_DISCLOSURES -> () -> Futures.await(logs.disclosures().drain());
+      case RECENT_CALLS -> saveCalls;
+      case WARM_UP -> deleteWarmUp;
+    };
+  }
+}
