@@ -15,7 +15,7 @@ The kernel's time of a socket's last data would be exact, but it is Linux's alon
 **Second attempt.** A tester (a model) got past that with a long pipeline, which is read only as its changes end, and with a second, shorter freeze that used up the second.
 Now a connection that was paused at the thaw is distrusted until its next such write, which is refused and closes it. The second is counted in the process's own running time.
 
-**Test.** `WriteOrderTest.aWriteThatWaitedInAFrozenNodeIsRefusedThoughTheNodeHasCaughtUp` holds the write back behind 150 changes of the registry. It failed before each attempt.
+**Test.** `WriteOrderTest.aWriteThatWaitedInAFrozenNodeIsRefusedThoughTheNodeHasCaughtUp` holds the write back behind 150 rounds of calls that wait for the registry. It failed before each attempt.
 
 **Cost.** One thread. After such a freeze, a node is ready up to a second later, and refuses new writes without the header meanwhile. A connection that was pipelining loses one more.
 A delay in a proxy, or a shorter freeze, still takes [the header](../../docs/reference/api.md#order-and-deadlines).

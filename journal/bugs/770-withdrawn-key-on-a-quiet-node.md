@@ -10,6 +10,8 @@
 
 **Rejected.** Fetching on a timer. A node that wakes from a freeze would still answer before its fetch.
 
-**Test.** `IssuerTest.aWithdrawnKeyCountsForAMinuteAtMostHoweverQuietTheNodeIs`.
+**Second attempt.** A tester (a model) then got 503 for an upload of 65 s. A request is authenticated again once its body is in, and that did not wait for a fetch. It does now.
+
+**Tests.** `IssuerTest.aWithdrawnKeyCountsForAMinuteAtMostHoweverQuietTheNodeIs`, and `SlowSignOnTest`.
 
 **Cost.** The first JWT after a quiet minute waits for the issuer, up to 5 s. A busy node fetches every 30 s.

@@ -138,7 +138,7 @@ test("the console signs in, and outlasts its JWT until the issuer ends the sessi
   await keycloak.manage("PUT", "", { accessTokenLifespan: 8 });
   await signOn(page, "ann");
   await expect(page.getByRole("complementary")).toContainText("ann");
-  await expect(row(page, "group validators has team risk").first()).toBeVisible();
+  await expect(row(page, "group /validators has team risk").first()).toBeVisible();
   await expect(page).toHaveURL(`${process.env.FURROW_URL}/#/audit`);
 
   const held = () => page.evaluate(() => sessionStorage.getItem("furrow.token") ?? "");

@@ -292,7 +292,13 @@ final class Connection extends RequestReader implements Outbox.Owner {
       return Futures.refusal(ended);
     }
     // Its token may have been revoked while its body came, or while it waited.
-    Actor actor = authenticate(exchange);
+    Actor actor;
+    try {
+      actor = authenticate(exchange);
+    } catch (Tokens.Unverified jwt) {
+      return jwt.verification.thenComposeAsync(
+          _ -> pass.ticket().call(() -> dispatch(exchange)), context.executor());
+    }
     boolean mayBeOld = hasOldBacklog && exchange.route().changes;
     Request request =
         exchange.requestOf(

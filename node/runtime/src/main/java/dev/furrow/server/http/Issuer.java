@@ -81,10 +81,10 @@ final class Issuer {
   /** Completes once it is {@link #verified}, or fails with the refusal. */
   CompletableFuture<Void> verify(String jwt, String hash, long time) {
     long began = nanoTime.getAsLong();
-    BiFunction<Void, @Nullable Throwable, Void> afterFetch =
-        (done, failure) -> {
+    BiFunction<Void, @Nullable Throwable, @Nullable Void> afterFetch =
+        (_, failure) -> {
           if (tryKnownKeys(jwt, hash, time)) {
-            return done;
+            return null;
           }
           throw failure == null
               ? SignOn.refusal("is not signed by any key of " + url)

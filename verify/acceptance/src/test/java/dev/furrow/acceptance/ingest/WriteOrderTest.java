@@ -132,8 +132,9 @@ class WriteOrderTest {
   void rowsThatComeWithoutALengthAreRefused() throws IOException {
     for (String version : List.of("HTTP/1.0", "HTTP/1.1")) {
       try (RawConnection connection = connect()) {
+        // The rows may come in a later packet.
         connection.send(
-            write(700, WRONG).replace("HTTP/1.1", version).replaceAll("Content-Length.*\r\n", ""));
+            post(EVENTS, "").replace("HTTP/1.1", version).replaceAll("Content-Length.*\r\n", ""));
 
         RawConnection.Answer answer = connection.answer();
         assertThat(answer.status()).as(version).isEqualTo(400);
@@ -164,14 +165,13 @@ class WriteOrderTest {
 
   @Test
   void aWriteThatWaitedInAFrozenNodeIsRefusedThoughTheNodeHasCaughtUp() throws IOException {
-    int ahead = 150;
+    int ahead = 150 * 8; // A connection runs eight at once, and each waits for a tick.
     try (RawConnection connection = connect()) {
       CLUSTER.nodes().pause("n1");
       try {
         // These hold the write back until long after the node is in touch with the registry again.
         for (int i = 0; i < ahead; i++) {
-          Object token = Map.of("name", "ahead" + i, "team", "cards", "roles", List.of("reader"));
-          connection.send(post("/v1/tokens", Json.MAPPER.writeValueAsString(token)));
+          connection.send(post("/v1/backfills", "").replaceFirst("POST", "GET"));
         }
         connection.send(write(500, WRONG));
         Body correction = Accounts.lines(event(500, CORRECTED).json());
