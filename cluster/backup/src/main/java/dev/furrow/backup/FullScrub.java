@@ -18,6 +18,8 @@ public final class FullScrub {
   private static final int STRETCHES_AT_ONCE = 20_000;
 
   /**
+   * What stays lost or damaged.
+   *
    * @param lost each object, with the last time that needs it
    */
   public record Findings(Map<String, Long> lost) {}
