@@ -16,3 +16,17 @@ An apply that makes scores stale says so, in its plan too. A batch source's hori
 **Test.** `HolderGuardTest`.
 
 **Cost.** A batch source that a model pins keeps its rows for up to one load longer.
+
+## A table that the model does not read
+
+**How it showed.** After another team's view was purged, a replay and a live score got 410.
+
+**Cause.** `unknown_entity` asks every table. A view's note did not say whether its rows had been visible, and no note said when the first had come.
+
+**Fix.** Every note has both. The second is in the cell of the row's id, which 0.4.0 writes as 0 and never reads, so the format stands. A live score is never refused for it.
+
+**Left.** A replay still gets 410 if the note is from 0.4.0, or if the expired rows were at some time all withdrawn, or replaced over 30 times. One time can't say when the entity was known then.
+
+**Tests.** `UnpurgedTwinTest` and `ExpiredEntitiesTest`.
+
+**Cost.** A purge reads the acceptance times of all that it takes, where it read only a source's directory and first row.

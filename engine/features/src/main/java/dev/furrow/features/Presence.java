@@ -5,7 +5,6 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
@@ -56,6 +55,6 @@ record Presence(StoreReader reader, ShardStore store, EntityKey entity, Sight si
   private boolean in(Table table) {
     return table.kind() == Table.Kind.SOURCE
         ? reader.hasEvent(store, table.id(), entity, sight)
-        : reader.latest(store, table.id(), entity, Times.NEVER, sight) != null;
+        : reader.hasValue(store, table.id(), entity, sight);
   }
 }

@@ -3,6 +3,7 @@ package dev.furrow.features;
 import dev.furrow.catalog.tables.Coverage;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RejectMark;
@@ -67,12 +68,16 @@ final class RejectEffect {
   }
 
   private boolean any(Question question, Sight sight, Predicate<RejectMark> matters) {
+    long erasedAt = store.erased(question.tableId()).erasedAt(entity, sight.acceptedBy());
     return reader.anyRejectMark(
         store,
         entity,
         question.reach(),
         sight,
-        mark -> mark.tableId() == question.tableId() && matters.test(mark));
+        mark ->
+            mark.tableId() == question.tableId()
+                && !ErasedRows.covers(erasedAt, mark.latest(), mark.acceptedAt())
+                && matters.test(mark));
   }
 
   private Predicate<RejectMark> mayReplaceNewestRow(

@@ -17,10 +17,13 @@ import dev.furrow.store.Cutoff;
 import dev.furrow.store.LocalNeed;
 import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Removal;
+import dev.furrow.store.Sight;
 import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -53,47 +56,98 @@ class ExpiredEntitiesTest {
 
     shard.store.purge(order());
 
+    assertThat(files()).contains("" + OTHER).doesNotContain("" + KEY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRowThatWasWithdrawnExpiresToo(boolean isRetracted) {
+    open(folder);
+    shard.stream("bureau@v1", row(KEY, OLD) + row(KEY, START - DAY));
+    if (isRetracted) {
+      write("bureau@v1", new Row(1).entity(EntityKey.of(KEY)).time(OLD).retract());
+    } else {
+      shard.load(
+          "bureau@v1", LoadState.Kind.LOAD, new TimeRange(OLD, OLD + DAY), null, row(OTHER, OLD));
+    }
+
+    shard.store.purge(order());
+
+    List<Long> times = new ArrayList<>();
+    shard.store.history(
+        shard.catalog().table("bureau@v1").id(),
+        EntityKey.of(KEY),
+        TimeRange.ALL,
+        Sight.at(shard.now(), shard.catalog()::loadStates),
+        row -> times.add(row.eventTime()));
+    assertThat(times).containsExactly(START - DAY);
+    assertThat(
+            Shard.shown(
+                shard.read(shard.plan("bureau@v1:score"), KEY, START - 2 * DAY, shard.now())))
+        .containsExactly("missing");
+  }
+
+  private String files() throws IOException {
     StringBuilder all = new StringBuilder();
     try (Stream<Path> files = Files.list(folder)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         all.append(Files.readString(file, ISO_8859_1));
       }
     }
-    assertThat(Stream.of(KEY, OTHER).filter(key -> all.indexOf(key.toString()) >= 0))
-        .containsExactly(OTHER);
+    return all.toString();
   }
 
   @Test
-  void aViewWhoseAnswerIsGoneDoesNotHideAnEntityThatAnotherTableHas() {
+  void aViewWhoseValueIsGoneStillKnowsItsEntity() {
     open(folder);
     shard.stream("bureau@v1", row(KEY, OLD) + row(KEY, OLD + DAY));
     shard.store.purge(order());
     write("bureau@v1", new Row(1).entity(EntityKey.of(KEY)).time(OLD + DAY).retract());
-    assertThatThrownBy(this::isKnown).hasMessageContaining("retention");
 
-    shard.stream("profile@v1", row(KEY, START));
-
+    assertThatThrownBy(() -> shard.readWaiting(shard.plan("bureau@v1:score"), KEY))
+        .hasMessageContaining("retention");
     assertThat(isKnown()).isTrue();
+  }
+
+  @Test
+  void aTableWhoseAnswerIsGoneDoesNotHideAnEntityThatAnotherHas() {
+    open(folder);
+    long alone = shard.stream("taps", row(KEY, OLD));
+    long inBoth = shard.stream("profile@v1", row(KEY, START));
+    shard.load("taps", LoadState.Kind.LOAD, new TimeRange(OLD, START), null, row(OTHER, OLD));
+    shard.store.purge(order());
+
+    assertThatThrownBy(() -> wasKnown(alone)).hasMessageContaining("retention");
+    assertThat(wasKnown(inBoth)).isTrue();
   }
 
   /** One has ended a purge, and the other has yet to begin it. */
   @Test
-  @KnownBug(failsWith = "on the copy that purged first")
   void copiesAgreeOnAnEntityWhoseExpiredEventsALoadCovers() {
-    assertThat(isKnownUnderALoad(/* hasPurged= */ false)).isFalse();
+    assertCopiesAgreeUnderALoadTo(START);
+  }
+
+  @Test
+  @KnownBug(failsWith = "on the copy that purged first")
+  void andOnOneWhoseLoadEndsBeforeTheHorizon() {
+    assertCopiesAgreeUnderALoadTo(OLD + DAY);
+  }
+
+  private void assertCopiesAgreeUnderALoadTo(long end) {
+    assertThat(isKnownUnderALoad(/* hasPurged= */ false, end)).isFalse();
     shard.close();
-    assertThat(isKnownUnderALoad(/* hasPurged= */ true))
+    assertThat(isKnownUnderALoad(/* hasPurged= */ true, end))
         .as("on the copy that purged first")
         .isFalse();
   }
 
-  private boolean isKnownUnderALoad(boolean hasPurged) {
+  private boolean isKnownUnderALoad(boolean hasPurged, long end) {
     open(folder.resolve("purged-" + hasPurged));
     shard.stream("taps", row(KEY, OLD));
     if (hasPurged) {
       shard.store.purge(order());
     }
-    shard.load("taps", LoadState.Kind.LOAD, new TimeRange(OLD, START), null, row(OTHER, OLD));
+    shard.load("taps", LoadState.Kind.LOAD, new TimeRange(OLD, end), null, row(OTHER, OLD));
     return isKnown();
   }
 
@@ -113,9 +167,12 @@ class ExpiredEntitiesTest {
   }
 
   private boolean isKnown() {
+    return wasKnown(shard.now());
+  }
+
+  private boolean wasKnown(long asOf) {
     var _ = shard.readWaiting(plan, KEY);
-    return shard.evaluator.knows(
-        plan, shard.catalog(), shard.store, EntityKey.of(KEY), shard.now());
+    return shard.evaluator.knows(plan, shard.catalog(), shard.store, EntityKey.of(KEY), asOf);
   }
 
   /** It takes what is erased, and what is over three days old. */

@@ -122,6 +122,17 @@ class RejectEffectTest {
     assertThat(marked(shard.stream("profile@v1", age(MORNING + 1)))).isEmpty();
   }
 
+  /** A purge takes it at each copy's own time. */
+  @Test
+  void aMarkEndsWithItsEntitysErasure() {
+    shard.mark(mark("profile@v1", Times.BEGINNING, NOON + Times.HOUR, null));
+    shard.erase("id", 1);
+    shard.advanceTo(NOON + Times.MINUTE);
+
+    assertThat(marked(shard.stream("profile@v1", age(shard.now()))))
+        .doesNotContain("profile@v1:age");
+  }
+
   private Row mark(String target, long earliest, long latest, String id) {
     RejectMark.Identity row =
         id == null ? null : RejectMark.Identity.of(new Row(0).entity(ENTITY).time(latest).id(id));

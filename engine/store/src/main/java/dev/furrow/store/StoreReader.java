@@ -89,6 +89,9 @@ public interface StoreReader {
    */
   boolean hasEvent(ShardStore store, int tableId, EntityKey entity, Sight sight);
 
+  /** The same for a view, whose topic may have deleted the entity. */
+  boolean hasValue(ShardStore store, int tableId, EntityKey entity, Sight sight);
+
   /** Whether a record of one of the store's entities was ever rejected. It reads nothing. */
   boolean keepsRejectMarks(ShardStore store);
 

@@ -39,6 +39,7 @@ import dev.furrow.store.compaction.Trimmer;
 import dev.furrow.store.manifest.Folder;
 import dev.furrow.store.manifest.Segments;
 import dev.furrow.store.purge.Purger;
+import dev.furrow.store.read.ExpiredKeys;
 import dev.furrow.store.read.Scans;
 import dev.furrow.store.segment.SegmentFile;
 import dev.furrow.store.sharing.FolderFiles;
@@ -352,7 +353,9 @@ public final class FolderStore implements ShardStore {
   @Override
   public List<EntityKey> keys(
       int tableId, TimeRange range, Sight sight, long leastHash, int limit) {
-    return new Scans(tableAt(tableId, sight), health).keys(range, sight, leastHash, limit);
+    Table table = tableAt(tableId, sight);
+    List<EntityKey> kept = new Scans(table, health).keys(range, sight, leastHash, limit);
+    return new ExpiredKeys(table, health).addedTo(kept, range, sight, leastHash, limit);
   }
 
   @Override

@@ -295,15 +295,28 @@ public final class Reader implements StoreReader {
   public boolean hasEvent(ShardStore store, int tableId, EntityKey entity, Sight sight) {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
     long newest = events.newestTime(table, entity, sight);
-    if (newest < table.expiredBefore()
-        && latest.expiredOf(table, entity, sight) instanceof Expired gone) {
-      if (sight.acceptedBy() >= gone.knownAt()) {
-        return true;
-      } else if (sight.acceptedBy() < gone.settledAt()) {
-        throw FurrowException.gone("this needs events that their source's retention has ended");
-      }
-    }
-    return newest != Times.BEGINNING;
+    return (newest < table.expiredBefore()
+            && seesExpired(table, entity, sight, /* isView= */ false))
+        || newest != Times.BEGINNING;
+  }
+
+  @Override
+  public boolean hasValue(ShardStore store, int tableId, EntityKey entity, Sight sight) {
+    Table table = ((FolderStore) store).tableAt(tableId, sight);
+    Slice kept = latest.findAmongKept(table, entity, Times.NEVER, sight, onLongWork);
+    return kept != null
+        || (latest.hasMissedExpired(null, table, entity, sight)
+            && seesExpired(table, entity, sight, /* isView= */ true));
+  }
+
+  private boolean seesExpired(Table table, EntityKey entity, Sight sight, boolean isView) {
+    Expired gone = latest.expiredOf(table, entity, sight);
+    return switch (gone == null ? Expired.Seen.NO : gone.seenBy(sight, table, isView)) {
+      case YES -> true;
+      case NO -> false;
+      case UNKNOWN ->
+          throw FurrowException.gone("this needs rows that their table's retention has ended");
+    };
   }
 
   @Override

@@ -34,6 +34,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * Companion#EXPIRED}. Only then may those rows be removed.
  */
 final class ExpiryWriter {
+  /** Each costs a pass over the entity's old rows. Before them, the note says nothing. */
+  private static final int MOST_TAKEOVERS = 32;
+
   /** What one read of a view rests on. */
   private record Finding(long time, long acceptedAt, List<Note> deletions, Sight sight) {}
 
@@ -139,13 +143,25 @@ final class ExpiryWriter {
   private @Nullable Expired extend(@Nullable Expired former, List<BlockView> blocks, long before) {
     long from = former == null ? Times.NEVER : former.from();
     long settledAt = former == null ? Times.BEGINNING : former.settledAt();
+    long firstAt = former == null ? Times.NEVER : former.firstAt();
     for (BlockView block : blocks) {
       if (block.minTime < before) {
+        firstAt = Math.min(firstAt, firstAccepted(block, before));
         from = Math.min(from, block.minTime);
         settledAt = Math.max(settledAt, lastAccepted(block, before));
       }
     }
-    return from == Times.NEVER ? null : new Expired(from, before, settledAt, Times.NEVER);
+    return from == Times.NEVER ? null : new Expired(from, before, settledAt, Times.NEVER, firstAt);
+  }
+
+  private long firstAccepted(BlockView block, long before) {
+    long first = acceptedAt(block);
+    if (block.loadId == LoadState.STREAMED) {
+      for (int row = block.firstRowFrom(before) - 1; row >= 0; row--) {
+        first = Math.min(first, block.columns().cell(Columns.ACCEPTED, row));
+      }
+    }
+    return first;
   }
 
   private long lastAccepted(BlockView block, long before) {
@@ -162,35 +178,54 @@ final class ExpiryWriter {
   private @Nullable Expired ofSource(
       EntityKey entity, List<BlockView> blocks, @Nullable Expired former) {
     long before = Math.max(cutoff.before(), former == null ? Times.BEGINNING : former.before());
-    if (!(extend(former, blocks, before) instanceof Expired all)) {
-      return null;
+    if (blocks.isEmpty() || !(extend(former, blocks, before) instanceof Expired all)) {
+      return former;
     }
-    long knownAt = former == null ? Times.NEVER : former.knownAt();
-    return blocks.isEmpty() || knownAt != Times.NEVER
-        ? new Expired(all.from(), before, all.settledAt(), knownAt)
-        // A revert may be why none is visible.
-        : new Expired(all.from(), before, now.acceptedBy(), knownAt(entity));
+    // A revert may be why none is visible.
+    return judged(entity, all, now.acceptedBy(), former);
   }
 
-  private long knownAt(EntityKey entity) {
-    AtomicLong found = new AtomicLong(Times.NEVER);
+  /** With the word on how long one of its rows had been visible at an instant. */
+  private Expired judged(EntityKey entity, Expired rows, long settledAt, @Nullable Expired former) {
+    long knownAt = Times.NEVER;
+    // A correction or a reload takes over from the row before it.
+    for (int turn = 0; turn < MOST_TAKEOVERS && knownAt > rows.firstAt(); turn++) {
+      long asOf = Math.min(settledAt, knownAt - 1);
+      Sight sight = Sight.at(asOf, now.loads());
+      long since =
+          former != null && former.seenBy(sight, table, cutoff.keepsLatest()) == Expired.Seen.YES
+              ? Math.max(
+                  former.knownSince(cutoff.keepsLatest()), lastRevertOver(former.from(), asOf))
+              : visibleSince(entity, rows, sight);
+      if (since > asOf) {
+        break;
+      }
+      knownAt = since;
+    }
+    return new Expired(rows.from(), rows.before(), settledAt, knownAt, rows.firstAt());
+  }
+
+  /** Of those rows that are visible, since when the earliest has been; or {@link Times#NEVER}. */
+  private long visibleSince(EntityKey entity, Expired rows, Sight sight) {
+    AtomicLong since = new AtomicLong(Times.NEVER);
     new Scans(table, health)
         .history(
             entity,
-            new TimeRange(Times.BEGINNING, cutoff.before()),
-            now,
+            new TimeRange(Times.BEGINNING, rows.before()),
+            sight,
             row -> {
               if (row.standing() == RowVersion.Standing.CURRENT && !row.retraction()) {
-                found.set(Math.max(row.acceptedAt(), lastRevertOver(row.eventTime())));
+                long reverted = lastRevertOver(row.eventTime(), sight.acceptedBy());
+                since.accumulateAndGet(Math.max(row.acceptedAt(), reverted), Math::min);
               }
-              return found.get() == Times.NEVER;
+              return since.get() > rows.firstAt();
             });
-    return found.get();
+    return since.get();
   }
 
-  private long lastRevertOver(long eventTime) {
+  private long lastRevertOver(long eventTime, long asOf) {
     return reverted.stream()
-        .filter(load -> load.range().contains(eventTime))
+        .filter(load -> load.range().contains(eventTime) && load.revertedAt() <= asOf)
         .mapToLong(LoadState::revertedAt)
         .reduce(Times.BEGINNING, Math::max);
   }
@@ -199,7 +234,10 @@ final class ExpiryWriter {
       EntityKey entity, List<BlockView> blocks, @Nullable Expired former) {
     long least = former == null ? Times.BEGINNING : former.before();
     long first = blocks.stream().mapToLong(block -> block.minTime).min().orElse(Times.NEVER);
-    if (first >= least && blocks.stream().allMatch(block -> block.maxTime == first)) {
+    if (first >= least
+        && blocks.stream().allMatch(block -> block.maxTime == first)
+        && (blocks.isEmpty()
+            || values.findAmongKept(table, entity, first, now, health::check) != null)) {
       return former; // It is dormant, and has only its last row left.
     }
     return advance(entity, blocks, former, least) instanceof Expired next ? next : former;
@@ -222,12 +260,46 @@ final class ExpiryWriter {
             .filter(time -> time != Times.BEGINNING)
             .reduce(cutoff.before(), Math::min);
     kept = newest.deletions().stream().mapToLong(Note::time).reduce(kept, Math::min);
-    return extend(former, blocks, Math.max(least, kept)) instanceof Expired next
-            && newest.deletions().stream().allMatch(next::precedes)
+    if (!(extend(former, blocks, Math.max(least, kept)) instanceof Expired rows)) {
+      return null;
+    }
+    // A retraction may leave its file before its row does, and only a later row keeps scores off
+    // that.
+    boolean noneStands = atCutoff.time() == Times.BEGINNING && newest.deletions().isEmpty();
+    if (noneStands
+        && newest.time() == Times.BEGINNING
+        && !rows.isReloadedFrom(rows.from(), table, now)) {
+      return null;
+    }
+    Expired late = judged(entity, rows, lastLoadedOver(rows, blocks), former);
+    // The earlier they are settled, the more reads they spare.
+    Expired next =
+        late.knownAt() <= rows.settledAt()
+            ? new Expired(
+                rows.from(), rows.before(), rows.settledAt(), late.knownAt(), rows.firstAt())
+            : late;
+    return newest.deletions().stream().allMatch(next::precedes)
             && Stream.of(atCutoff, newest)
                 .allMatch(read -> next.spares(read.time(), read.deletions(), table, read.sight()))
         ? next
         : null;
+  }
+
+  /** When a load or a revert may last have hidden one of the rows. */
+  private long lastLoadedOver(Expired rows, List<BlockView> blocks) {
+    long last =
+        blocks.stream()
+            .filter(block -> block.minTime < rows.before())
+            .mapToLong(block -> block.time(block.firstRowFrom(rows.before()) - 1))
+            .reduce(rows.from(), Math::max);
+    return now.loads().of(table.id()).stream()
+        .filter(load -> load.range().overlaps(new TimeRange(rows.from(), last + 1)))
+        .filter(
+            load ->
+                load.ownsRange() || blocks.stream().anyMatch(block -> block.loadId == load.id()))
+        .flatMapToLong(load -> LongStream.of(load.publishedAt(), load.revertedAt()))
+        .filter(time -> time <= now.acceptedBy())
+        .reduce(rows.settledAt(), Math::max);
   }
 
   /** Null if it is gone, or a deletion of an earlier release has a say. */

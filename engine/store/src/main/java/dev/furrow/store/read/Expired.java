@@ -25,9 +25,20 @@ import org.jspecify.annotations.Nullable;
  * @param from the event time of the oldest row that may be gone
  * @param before none from this event time on is gone
  * @param settledAt all those were accepted, or published, by this time
- * @param knownAt for a source, when one of them became visible; {@link Times#NEVER} if none did
+ * @param knownAt one of them was visible from this time through {@code settledAt}; {@link
+ *     Times#NEVER} if none was at the end
+ * @param firstAt none was accepted, or published, before this time; {@link #UNDATED} if release
+ *     0.4.0 noted any
  */
-public record Expired(long from, long before, long settledAt, long knownAt) {
+public record Expired(long from, long before, long settledAt, long knownAt, long firstAt) {
+  /** Whether one of those rows is visible to a read. */
+  public enum Seen {
+    YES,
+    NO,
+    UNKNOWN
+  }
+
+  public static final long UNDATED = 0;
   public static final int WIDTH = Columns.FIRST_FIELD + 3;
 
   static @Nullable Expired find(Table table, EntityKey entity, Sight sight, BlockSet scratch) {
@@ -46,7 +57,8 @@ public record Expired(long from, long before, long settledAt, long knownAt) {
             row.cell(Columns.FIRST_FIELD, 0),
             block.maxTime + 1,
             row.cell(Columns.FIRST_FIELD + 1, 0),
-            row.cell(Columns.FIRST_FIELD + 2, 0));
+            row.cell(Columns.FIRST_FIELD + 2, 0),
+            row.cell(Columns.ID, 0));
     long erasedAt = table.erased().erasedAt(entity, sight.acceptedBy());
     return ErasedRows.covers(erasedAt, block.maxTime, expired.settledAt) ? null : expired;
   }
@@ -67,6 +79,7 @@ public record Expired(long from, long before, long settledAt, long knownAt) {
     }
     rows.setCell(Columns.TIME, row, before - 1);
     rows.setCell(Columns.ACCEPTED, row, settledAt);
+    rows.setCell(Columns.ID, row, firstAt);
     long absent = 1L << Columns.AVAILABLE | 1L << Columns.ID_LOW;
     rows.setCell(WIDTH, row, ((1L << WIDTH) - 1) & ~absent);
     return rows;
@@ -79,12 +92,46 @@ public record Expired(long from, long before, long settledAt, long knownAt) {
    * @param deletions those that it saw
    */
   public boolean spares(long found, List<Note> deletions, Table table, Sight sight) {
-    TimeRange unknown = new TimeRange(Math.max(from, found), before);
     return found >= before
+        || sight.importsBy() < firstAt
         || deletions.stream().anyMatch(this::isTakenBy)
-        || table.loads(sight.loads()).owners(unknown, sight.acceptedBy()).stream()
-            .filter(load -> load.publishedAt() > settledAt)
-            .anyMatch(load -> load.range().from() <= unknown.from() && load.range().to() >= before);
+        || isReloadedFrom(Math.max(from, found), table, sight)
+        || (found == Times.BEGINNING && areWithdrawn(table, sight));
+  }
+
+  /** Whether all were retracted or hidden, and no revert can have brought one back. */
+  private boolean areWithdrawn(Table table, Sight sight) {
+    long asOf = sight.acceptedBy();
+    return knownSince(/* isView= */ true) == Times.NEVER
+        && settledAt <= asOf
+        && sight.loads().of(table.id()).stream()
+            .filter(load -> load.visibleAt(settledAt) && load.revertedAt() <= asOf)
+            .noneMatch(load -> load.range().overlaps(new TimeRange(from, before)));
+  }
+
+  /** They count as they stood when they were noted, unless a later load hides them all. */
+  public Seen seenBy(Sight sight, Table table, boolean isView) {
+    long asOf = sight.acceptedBy();
+    if (asOf < firstAt || (firstAt != UNDATED && isReloadedFrom(from, table, sight))) {
+      return Seen.NO;
+    }
+    if (asOf >= knownSince(isView)) {
+      return Seen.YES;
+    }
+    return asOf < settledAt ? Seen.UNKNOWN : Seen.NO;
+  }
+
+  /** Release 0.4.0 did not note it of a view, whose rows it took only from under a later one. */
+  public long knownSince(boolean isView) {
+    return isView && firstAt == UNDATED ? Math.min(knownAt, settledAt) : knownAt;
+  }
+
+  /** Whether one later load hides all those rows from an event time on. */
+  public boolean isReloadedFrom(long first, Table table, Sight sight) {
+    TimeRange unknown = new TimeRange(first, before);
+    return table.loads(sight.loads()).owners(unknown, sight.acceptedBy()).stream()
+        .filter(load -> load.publishedAt() > settledAt)
+        .anyMatch(load -> load.range().from() <= unknown.from() && load.range().to() >= before);
   }
 
   private boolean isTakenBy(Note deletion) {

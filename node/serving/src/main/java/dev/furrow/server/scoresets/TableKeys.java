@@ -113,7 +113,7 @@ public final class TableKeys {
         .toArray(EntityKey[]::new);
   }
 
-  /** A source loses keys whenever its horizon moves. A view keeps a row of each. */
+  /** A source loses keys whenever its horizon moves. A view keeps all. */
   private static long firstCounted(Catalog catalog, Order order) {
     Table table = catalog.table(order.tableId());
     catalog.requireRetained(table.id(), order.eventTime());
