@@ -15,6 +15,11 @@
 | Listing those times under `missing` | Programs load what that lists, and were refused for the future. They are `missing_ahead`. |
 | Closing the whole gap to say that none was ahead | A revert of the load that filled it would then pass as whole. |
 
+**Erasures** asked the shards for their newest event time before the entry, and missed a row that came meanwhile. Marking all of `max_future` was tried, and kept a borrower who came back at once degraded.
+Now the entry marks all of it, the shards are asked afterwards, and a second entry lessens the mark from its own instant on. A crash between the two only leaves more marked.
+
+**Left.** A restore opens no gap in a Kafka table whose very first HTTP rows came after the backup. Until the restore is confirmed, all values are marked.
+
 **Tests.** `LosslessTwinTest`, `RestoreGapTest` and `KafkaGapsTest`. The fault workload now closes a gap after its load, as the guide says.
 
 **Cost.** After a load of just the gap's range, values stay `degraded` until the next hour is loaded too, or the gap is closed.

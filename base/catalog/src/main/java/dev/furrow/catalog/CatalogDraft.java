@@ -62,6 +62,7 @@ final class CatalogDraft {
   Purges purges;
   AuditLog audit;
   ChunkedList<Erasure> erasures;
+  private int firstChangedErasure;
   Readers readers;
   @Nullable SignOn signOn;
   final Index.Draft<String, NodeRecord> nodes;
@@ -106,6 +107,7 @@ final class CatalogDraft {
     audit = base.audit;
     purges = base.purges();
     erasures = base.erasures;
+    firstChangedErasure = erasures.size();
     gaps = base.gaps.edit();
     views = base.views.edit();
     features = base.features.edit();
@@ -160,7 +162,7 @@ final class CatalogDraft {
       case Change.PutPurges(var all) -> purges = all;
       case Change.PutRestores(var all) -> restores = all;
       case Change.PutArchive(var settings) -> archive = settings;
-      case Change.AddErasure(var erasure) -> erasures = erasures.plus(erasure);
+      case Change.AddErasure(var erasure) -> put(erasure);
       case Change.AddAudit(var entry) -> audit = audit.plus(entry);
       case Change.AnnexAudit(var page) -> annex(page);
       case Change.AnnexLoads(var page, var ids) ->
@@ -204,7 +206,8 @@ final class CatalogDraft {
       case Change.AddAliasMove(var move) -> size.add(teamOf(move.model()), move);
       case Change.AddGateResult(var result) -> size.add(result.team(), result);
       case Change.AddOverride(var override) -> size.add(teamOf(override.model()), override);
-      case Change.AddErasure(var erasure) -> size.add(Actor.CLUSTER.team(), erasure);
+      case Change.AddErasure(var erasure) when placeOf(erasure) < 0 ->
+          size.add(Actor.CLUSTER.team(), erasure);
       case Change.AddAudit(var entry) -> size.add(entry.team(), entry);
       default -> {}
     }
@@ -265,10 +268,25 @@ final class CatalogDraft {
   /** A restore brings the cluster's record, which has the salt, after the erasures. */
   ErasedKeys erasedKeys() {
     List<Erasure> added =
-        erasures.subList(base.created() ? base.erasures.size() : 0, erasures.size());
+        erasures.subList(base.created() ? firstChangedErasure : 0, erasures.size());
     return cluster == null || added.isEmpty()
         ? base.erasures()
         : base.erasures().plus(cluster.createdAt(), added);
+  }
+
+  private void put(Erasure erasure) {
+    int place = placeOf(erasure);
+    erasures = place < 0 ? erasures.plus(erasure) : erasures.with(place, erasure);
+    firstChangedErasure = place < 0 ? firstChangedErasure : Math.min(firstChangedErasure, place);
+  }
+
+  /** Negative unless it comes again, with its bound. */
+  private int placeOf(Erasure erasure) {
+    int place = erasures.size() - 1;
+    while (place >= 0 && erasures.get(place).at() > erasure.at()) {
+      place--;
+    }
+    return place >= 0 && erasures.get(place).isSame(erasure) ? place : -1;
   }
 
   private void put(View view) {

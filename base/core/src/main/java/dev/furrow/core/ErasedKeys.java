@@ -47,7 +47,12 @@ public final class ErasedKeys {
             (index, more) -> {
               Bucket was = next[index];
               List<Erasure> old = was == null ? List.of() : was.erasures;
-              next[index] = Bucket.of(Stream.concat(old.stream(), more.stream()).toList());
+              next[index] =
+                  Bucket.of(
+                      Stream.concat(
+                              old.stream().filter(one -> more.stream().noneMatch(one::isSame)),
+                              more.stream())
+                          .toList());
             });
     long newest = added.stream().mapToLong(Erasure::at).reduce(newestAt, Math::max);
     return new ErasedKeys(saltOfAll, next, newest);

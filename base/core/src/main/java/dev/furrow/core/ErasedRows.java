@@ -38,9 +38,9 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
     return isEmpty() ? Times.BEGINNING : greatest(Erasure::at, entity, asOf);
   }
 
-  /** The last event time that one of the entity's erased rows may have had. */
-  public long erasedThrough(EntityKey entity) {
-    return greatest(one -> one.at() + one.datedAhead(), entity, Times.NEVER);
+  /** The last event time that one of the entity's erased rows may have had, as known then. */
+  public long erasedThrough(EntityKey entity, long asOf) {
+    return greatest(one -> one.through(asOf), entity, Times.NEVER);
   }
 
   private long greatest(ToLongFunction<Erasure> time, EntityKey entity, long asOf) {

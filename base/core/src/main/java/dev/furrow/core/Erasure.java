@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * That one entity was erased. It recognises the key without holding it.
@@ -12,19 +13,42 @@ import java.security.MessageDigest;
  * @param place the first {@link #PLACE_BITS} of the key's hash, which many keys share
  * @param digest see {@link #digestOf}
  * @param datedAhead by how much the event time of a row that it takes may be after it
+ * @param bound present once its shards have said how far their rows really went
  */
 public record Erasure(
     String entityType,
     int place,
     long digest,
     @Micros long at,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long datedAhead) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long datedAhead,
+    @Nullable Bound bound) {
+  /** A lesser {@code datedAhead}, for the instants from {@code since} on. */
+  public record Bound(@Micros long since, long datedAhead) {}
+
   public static final int PLACE_BITS = 24;
 
   private static final int OTHER_BITS = Long.SIZE - PLACE_BITS;
 
   public Erasure {
     entityType = entityType.intern();
+  }
+
+  public Erasure(String entityType, int place, long digest, long at, long datedAhead) {
+    this(entityType, place, digest, at, datedAhead, null);
+  }
+
+  /** The last event time that one of its rows may have had, by what was known at an instant. */
+  long through(long asOf) {
+    return at + (bound != null && bound.since <= asOf ? bound.datedAhead : datedAhead);
+  }
+
+  public Erasure with(@Nullable Bound other) {
+    return new Erasure(entityType, place, digest, at, datedAhead, other);
+  }
+
+  /** Whether they differ at most in their bounds. */
+  public boolean isSame(Erasure other) {
+    return at == other.at && digest == other.digest && entityType.equals(other.entityType);
   }
 
   public static Erasure of(long salt, String entityType, EntityKey key, long at) {

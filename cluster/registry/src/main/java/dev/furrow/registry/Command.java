@@ -283,7 +283,7 @@ public sealed interface Command {
   /**
    * Erases an entity for good. Its key never gets here; see {@link Erasure}.
    *
-   * @param newestEvent no row of the entity has a later event time
+   * @param newestEvent below level 5, no row of the entity has a later event time
    */
   record Erase(String entityType, int place, long digest, String reason, long newestEvent)
       implements Command {
@@ -447,6 +447,9 @@ public sealed interface Command {
 
   /** Says that no shard has a posted row of a source that an earlier release created. */
   record ReportNoHttpRows(int tableId) implements Internal {}
+
+  /** Says that the shards had no row past an event time when an erasure was accepted. */
+  record BoundErasure(@Micros long at, long newestEvent) implements Internal {}
 
   /** Takes each step of a retention that is due. */
   record MoveHorizons() implements Internal {}

@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Purges;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.FurrowException;
@@ -46,8 +47,33 @@ public final class ErasureRules {
                 command.place(),
                 command.digest(),
                 deliberation.time,
-                Math.max(command.newestEvent(), deliberation.time) - deliberation.time)));
+                lastDated(deliberation, command) - deliberation.time)));
     deliberation.audit(ACTION, SUBJECT, command.entityType(), command.reason());
+    return deliberation.done();
+  }
+
+  /** A row may come until the very instant, so only a later {@link #bound} can say less. */
+  private static long lastDated(Deliberation deliberation, Command.Erase command) {
+    return deliberation.catalog.tables().stream()
+        .filter(_ -> deliberation.since(Level.V0_5))
+        .filter(table -> table.schema().keyColumns().contains(command.entityType()))
+        .mapToLong(table -> LostTimes.lastDated(table, deliberation.time))
+        .reduce(Math.max(command.newestEvent(), deliberation.time), Math::max);
+  }
+
+  /** Once a purge has begun, the shards no longer know what they had. */
+  static Result bound(Deliberation deliberation, Command.BoundErasure command) {
+    if (deliberation.since(Level.V0_5)
+        && deliberation.catalog.purges().latest().instant() < command.at()) {
+      var bound =
+          new Erasure.Bound(
+              deliberation.time, Math.max(command.newestEvent(), command.at()) - command.at());
+      deliberation.catalog.allErasures().reversed().stream()
+          .filter(erasure -> erasure.at() == command.at())
+          .findFirst()
+          .filter(erasure -> erasure.bound() == null && bound.datedAhead() < erasure.datedAhead())
+          .ifPresent(erasure -> deliberation.change(new Change.AddErasure(erasure.with(bound))));
+    }
     return deliberation.done();
   }
 

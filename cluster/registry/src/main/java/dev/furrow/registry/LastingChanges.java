@@ -88,8 +88,11 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
   }
 
   private List<Change> erasures() {
-    Set<Erasure> known = new HashSet<>(restored.allErasures());
-    List<Erasure> added = new ArrayList<>(own.allErasures().stream().filter(known::add).toList());
+    Set<Erasure> known = new HashSet<>();
+    restored.allErasures().forEach(one -> known.add(one.with(null)));
+    List<Erasure> added =
+        new ArrayList<>(
+            own.allErasures().stream().filter(one -> known.add(one.with(null))).toList());
     Map<Erasure, Long> lastOfKey = new HashMap<>();
     known.forEach(one -> lastOfKey.merge(keyOf(one), one.at(), Math::max));
     List<Erasure> others =

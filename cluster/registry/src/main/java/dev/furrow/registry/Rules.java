@@ -138,6 +138,7 @@ final class Rules {
               ? FurrowException.notFound("no change was made under this key")
               : recall.refusal().exception();
       case Command.Erase erase -> ErasureRules.erase(deliberation, erase);
+      case Command.BoundErasure bound -> ErasureRules.bound(deliberation, bound);
       case Command.BeginPurge(var purge) ->
           ErasureRules.movePurges(deliberation, all -> all.begin(purge));
       case Command.NodesPurged(long instant) ->

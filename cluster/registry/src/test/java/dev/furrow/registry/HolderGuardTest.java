@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.ViewId;
+import dev.furrow.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class HolderGuardTest {
@@ -76,6 +77,18 @@ class HolderGuardTest {
 
     Catalog catalog = cluster.catalog();
     assertThat(PinsInUse.of(catalog, catalog.models())).hasSize(2);
+  }
+
+  @Test
+  @KnownBug(failsWith = "the revert's result")
+  void aRevertThatLeavesAHolderWithoutHistorySaysSoFirst() {
+    define(BATCH);
+    long only = load(30, 1);
+    cluster.promoteNew("v@v1:n");
+
+    assertThat(cluster.submit(Harness.ADMIN, null, new Command.RevertLoad(only, null)).result())
+        .as("the revert's result")
+        .isInstanceOf(Result.Refused.class);
   }
 
   private void define(String feed) {

@@ -231,7 +231,7 @@ final class Aggregates {
         Math.max(
             reader.newestMoved(read.store(), tableId, read.entity(), of.start, of.end + 1, sight),
             UpgradeRules.newestDoubled(tableId, of.start, of.end + 1, read, reader, sight));
-    long newest = Math.max(moved, read.erasedThrough());
+    long newest = Math.max(moved, read.erasedThrough(sight.acceptedBy()));
     int[] indexes = of.scan.indexes();
     for (int i = 0; newest != Times.BEGINNING && i < indexes.length; i++) {
       if (modes.of(indexes[i]) == of.mode && of.scan.windows().get(i).start(of.end) <= newest) {

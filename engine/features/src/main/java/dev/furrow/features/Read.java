@@ -28,8 +28,8 @@ record Read(
   }
 
   /** A value that reaches back to this event time may lack an erased row. */
-  long erasedThrough() {
-    return wasErased() ? catalog.erasures().of(plan.ownKey).erasedThrough(entity) : erasedAt;
+  long erasedThrough(long asOf) {
+    return wasErased() ? catalog.erasures().of(plan.ownKey).erasedThrough(entity, asOf) : erasedAt;
   }
 
   /** Throws GONE if the entity was erased after the instant. */

@@ -27,11 +27,12 @@ record StoredValues(StoreReader reader, Values values, Modes modes) {
     boolean isExpired = false;
     if (found == null) {
       values.setNulls(lookup.indexes(), Status.MISSING);
-      isInDoubt |= read.wasErased() && read.time() - read.erasedThrough() <= lookup.ttl();
+      isInDoubt |=
+          read.wasErased() && read.time() - read.erasedThrough(sight.acceptedBy()) <= lookup.ttl();
     } else {
       int row = found.from();
       long eventTime = found.block().time(row);
-      isInDoubt |= eventTime < read.erasedThrough();
+      isInDoubt |= eventTime < read.erasedThrough(sight.acceptedBy());
       isExpired = read.time() - eventTime > lookup.ttl();
       if (isExpired) {
         values.setNulls(lookup.indexes(), Status.EXPIRED);

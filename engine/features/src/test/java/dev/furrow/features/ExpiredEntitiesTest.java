@@ -87,6 +87,26 @@ class ExpiredEntitiesTest {
         .containsExactly("missing");
   }
 
+  @Test
+  @KnownBug(failsWith = "the retracted row")
+  void evenIfItWasItsEntitysOnlyRow() {
+    open(folder);
+    long before = shard.stream("bureau@v1", row(KEY, OLD));
+    write("bureau@v1", new Row(1).entity(EntityKey.of(KEY)).time(OLD).retract());
+
+    shard.store.purge(order());
+
+    List<Long> times = new ArrayList<>();
+    Sight sight = Sight.at(before, shard.catalog()::loadStates);
+    shard.store.history(
+        shard.catalog().table("bureau@v1").id(),
+        EntityKey.of(KEY),
+        TimeRange.ALL,
+        sight,
+        row -> times.add(row.eventTime()));
+    assertThat(times).as("the retracted row").isEmpty();
+  }
+
   private String files() throws IOException {
     StringBuilder all = new StringBuilder();
     try (Stream<Path> files = Files.list(folder)) {

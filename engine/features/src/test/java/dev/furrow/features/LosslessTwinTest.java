@@ -15,7 +15,11 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Provenance;
+import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowBatch;
 import dev.furrow.registry.Command;
+import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -30,6 +34,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -187,11 +192,15 @@ class LosslessTwinTest {
       }
       case ERASURE -> {
         send(lossy, rows);
-        long newestStored =
-            tableIds().map(lossy.store::newestEventTime).reduce(Times.BEGINNING, Math::max);
-        EntityKey key = EntityKey.of(random.nextInt(ENTITIES));
-        lossy.submit(
-            Command.Erase.of(lossy.catalog().cluster(), "borrower", key, "asked", newestStored));
+        int entity = random.nextInt(ENTITIES);
+        if (random.nextBoolean()) {
+          lossy.erase("borrower", entity);
+        } else {
+          // The rows came after the shards were asked, and the node dies before it asks again.
+          lossy.submit(
+              Command.Erase.of(
+                  lossy.catalog().cluster(), "borrower", EntityKey.of(entity), "asked", before));
+        }
       }
     }
     lost.addAll(rows);
@@ -265,6 +274,52 @@ class LosslessTwinTest {
         }
       }
     }
+  }
+
+  @Test
+  @KnownBug(failsWith = "days in training")
+  void andOfLoadsThatComeOnlyOnceADay() {
+    open(0);
+    both(shard -> shard.define(ledger("UTC", "window: 7d, hop: 1d")));
+    for (long midnight = FIRST; midnight < START; midnight += DAY) {
+      events.add(new Event(0, events.size() + 1, midnight));
+    }
+    TimeRange range = new TimeRange(FIRST, START);
+    whole.load("ledger", LoadState.Kind.LOAD, range, null, within(range));
+    pass(6 * HOUR);
+    importLedger(range, DAY);
+
+    assertThat(shown(() -> whole.readWaiting(whole.plan("booked@v1:days"), 0))).isEqualTo("7");
+    assertThat(shown(() -> train(lossy.plan("booked@v1:days"), 0, 0, now)))
+        .as("days in training")
+        .isIn("7", MARKED);
+  }
+
+  @Test
+  @KnownBug(failsWith = "at its old time")
+  void aChangeThatDatesAnEventBeforeAnErasureTakesItAway() {
+    open(0);
+    maxFuture = HOUR;
+    defineStreams();
+    lossy.erase("borrower", 0);
+    pass(DAY);
+    for (long time : List.of(now, START - DAY)) {
+      Row change =
+          new Row(1)
+              .entity(EntityKey.of(0))
+              .id("1")
+              .time(time)
+              .set(0, 900)
+              .provenance(Provenance.POSTED_NOW);
+      RowBatch rows =
+          RowBatch.builder(lossy.catalog().table("events").schema()).add(change).build();
+      both(shard -> shard.write("events", LoadState.STREAMED, rows));
+    }
+
+    assertThat(shown(() -> whole.readWaiting(whole.plan("spend@v1:short"), 0))).isEqualTo("0");
+    assertThat(shown(() -> lossy.readWaiting(lossy.plan("spend@v1:short"), 0)))
+        .as("at its old time")
+        .isIn("0", MARKED);
   }
 
   private void importLedger(TimeRange range, long delay) {

@@ -192,14 +192,14 @@ final class Shard implements AutoCloseable {
   }
 
   long erase(String type, long key) {
-    submit(
-        Command.Erase.of(
-            catalog.cluster(),
-            type,
-            EntityKey.of(key),
-            "asked",
-            store.newestEventTime(TableSchema.FIRST_USER_ID)));
-    return now();
+    submit(Command.Erase.of(catalog.cluster(), type, EntityKey.of(key), "asked", 0));
+    long erasedAt = now();
+    long newest =
+        catalog.tables().stream()
+            .mapToLong(table -> store.newestEventTime(table.id()))
+            .reduce(0, Math::max);
+    submit(new Command.BoundErasure(erasedAt, newest));
+    return erasedAt;
   }
 
   /** Goes on in a cluster that is restored at a later time, and confirmed, from the present. */

@@ -3,15 +3,17 @@ package dev.furrow.server.admin;
 import static dev.furrow.server.http.Bodies.required;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Erasure;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.Micros;
-import dev.furrow.core.Times;
-import dev.furrow.core.rows.TableSchema;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.ErasureRules;
 import dev.furrow.registry.Result;
@@ -84,31 +86,43 @@ public final class ErasureRoutes implements RouteGroup {
     Order order = request.json(Order.class);
     String type = required(order.entityType(), "entity_type");
     EntityKey key = required(order.entity(), "entity");
+    boolean isBoundedAfter = timeline.catalog().cluster().level().isAtLeast(Level.V0_5);
     Command erase =
         Command.Erase.of(
             timeline.catalog().cluster(),
             type,
             key,
             required(order.reason(), "reason"),
-            newestEventOf(type, key));
+            isBoundedAfter ? 0 : newestEventOf(type, key));
     Result.Done done = changes.submit(request, erase, Result.Done.class);
-    propagation.awaitAll(done.acceptedAt());
+    propagation.awaitAll(isBoundedAfter ? bound(done.acceptedAt(), type, key) : done.acceptedAt());
     return done;
+  }
+
+  /** Returns the instant from which the marks reach only as far as the rows did. */
+  private long bound(long erasedAt, String type, EntityKey key) {
+    try {
+      Command bound = new Command.BoundErasure(erasedAt, newestEventOf(type, key));
+      return Futures.await(timeline.submit(Actor.CLUSTER, null, bound))
+          .result(Result.Done.class)
+          .acceptedAt();
+    } catch (FurrowException _) {
+      return erasedAt; // The erasure stands, and marks all that max_future allows.
+    }
   }
 
   /** A bound on the key's event times. A shard that is down must not hold the erasure up. */
   private long newestEventOf(String type, EntityKey key) {
     long now = Futures.await(timeline.barrier());
-    List<TableSchema> tables =
+    List<Table> tables =
         timeline.catalog().tables().stream()
-            .map(Table::schema)
-            .filter(table -> table.keyColumns().contains(type))
+            .filter(table -> table.schema().keyColumns().contains(type))
             .toList();
-    int[] ids = tables.stream().mapToInt(TableSchema::id).toArray();
+    int[] ids = tables.stream().mapToInt(Table::id).toArray();
     long allowed =
-        now + tables.stream().mapToLong(table -> Times.of(table.maxFuture())).max().orElse(0);
+        tables.stream().mapToLong(table -> LostTimes.lastDated(table, now)).reduce(now, Math::max);
     List<CompletableFuture<List<Long>>> answers =
-        tables.stream().anyMatch(table -> table.keyColumns().size() > 1)
+        tables.stream().anyMatch(table -> table.schema().keyColumns().size() > 1)
             ? newestEvent.startOnAll(now, ids)
             : List.of(newestEvent.on(key, now, ids).thenApply(List::of));
     return Futures.awaitAll(

@@ -7,17 +7,49 @@ import dev.furrow.acceptance.TestCluster;
 import dev.furrow.client.Score;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.time.Duration;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
 
 /** The registry is down for longer than the limit on lag, and its clock hides most of that. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HiddenOutageTest {
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(1);
 
   private static final Duration OUTAGE = Duration.ofSeconds(5);
 
   @Test
+  @KnownBug(failsWith = "stale rows")
+  void aTrainingRowFromAnOutageIsStale() throws InterruptedException {
+    try (Accounts accounts = new Accounts(CLUSTER, "posted", "watermark: caught_up")) {
+      long before = accounts.now();
+      CLUSTER.nodes().kill("n1");
+      Thread.sleep(OUTAGE.plusSeconds(2));
+      CLUSTER.nodes().startMissing();
+      long during = before + Times.of(OUTAGE) + Times.SECOND;
+      Accounts.eventually().until(() -> accounts.now() > during);
+
+      CLUSTER.cli().write("labels.csv", "borrower,event_time\n1," + Times.format(during) + "\n");
+      JsonNode set =
+          CLUSTER
+              .cli()
+              .json(
+                  "training-set",
+                  "labels.csv",
+                  "--features=posted_totals@v1:events",
+                  "--out=set.csv");
+      assertThat(set.path("stale_rows").asInt()).as("stale rows").isOne();
+    }
+  }
+
+  @Test
+  @Order(1)
   void aWatermarkFromBeforeTheOutageIsStale() throws InterruptedException {
     try (Accounts accounts = new Accounts(CLUSTER, "events", "watermark: event_time")) {
       accounts.register("strict");
