@@ -56,6 +56,10 @@ paths:
                         kind: {enum: [unwritable, under_replicated]}
                         reason: {type: string}
                         lacking: {type: array, items: {type: string}, description: 'The members that are down, behind or late.'}
+                  monitor_problems:
+                    type: array
+                    description: The monitors whose last run gave no results.
+                    items: {type: object, required: [monitor, problem], properties: {monitor: {type: string}, problem: {type: string}}}
                   field_problems:
                     type: array
                     description: The fields that rows may leave out, and that no row has had.

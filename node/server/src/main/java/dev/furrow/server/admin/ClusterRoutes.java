@@ -74,10 +74,13 @@ public final class ClusterRoutes implements RouteGroup {
       List<NodeStatus> nodes,
       List<ShardProblem> shardProblems,
       List<UnseenField> fieldProblems,
+      List<MonitorProblem> monitorProblems,
       int pendingLoads,
       @Nullable NightlyRun nightly,
       @Nullable ArchiveStatus archive,
       List<RollbackReadiness> rollbacks) {}
+
+  private record MonitorProblem(String monitor, String problem) {}
 
   private record Drain(boolean cancel) {}
 
@@ -195,10 +198,20 @@ public final class ClusterRoutes implements RouteGroup {
         nodes,
         shardProblems(catalog, nodes),
         UnseenField.ofAll(catalog),
+        monitorProblems(catalog),
         catalog.pendingLoads().size(),
         catalog.lastNightlyRun(),
         archiveStatus(catalog, reports, time),
         rollbacks);
+  }
+
+  private static List<MonitorProblem> monitorProblems(Catalog catalog) {
+    return catalog.monitors().stream()
+        .flatMap(
+            one ->
+                Stream.ofNullable(one.trouble())
+                    .map(why -> new MonitorProblem(one.definition().name(), why)))
+        .toList();
   }
 
   private static @Nullable ArchiveStatus archiveStatus(

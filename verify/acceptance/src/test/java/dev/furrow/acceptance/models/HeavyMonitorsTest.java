@@ -141,6 +141,7 @@ class HeavyMonitorsTest {
       CLUSTER.nodes().startMissing();
       assertThat(awaitMonitor(client, "busy", one -> one.has("trouble")).get("trouble").asString())
           .contains("never ended");
+      assertThat(CLUSTER.cli().text("status")).contains("never ended");
     }
   }
 }
