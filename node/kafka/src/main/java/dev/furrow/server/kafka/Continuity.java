@@ -32,7 +32,7 @@ final class Continuity {
   static int printOf(ConsumerRecord<?, ?> record) {
     long mixed =
         (record.timestamp() * 31 + record.serializedKeySize()) * 31 + record.serializedValueSize();
-    return (1 + Math.floorMod(mixed * 0x9E3779B97F4A7C15L >>> 32, HASHES)) << 1;
+    return (1 + Math.floorMod((mixed * 0x9E3779B97F4A7C15L) >>> 32, HASHES)) << 1;
   }
 
   /** For a place that is so many offsets further on, with no record between. */

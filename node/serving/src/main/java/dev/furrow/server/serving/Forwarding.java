@@ -47,7 +47,7 @@ final class Forwarding {
       int shard,
       Supplier<CompletableFuture<byte[]>> here,
       Supplier<CompletableFuture<byte[]>> elsewhere) {
-    return Futures.attempt(here::get)
+    return Futures.attempt(here)
         .exceptionallyCompose(
             own ->
                 isStaleCopy(own) && !areOthersStale(shard)

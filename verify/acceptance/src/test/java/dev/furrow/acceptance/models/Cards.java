@@ -150,8 +150,10 @@ final class Cards {
     ownings.add(new Accepted<>(client.write("cards@v1", Body.json(row)).acceptedAt(), owning));
   }
 
+  /** No window's edge passes it for half an hour, so two live answers can be compared. */
   private static long past(Random random) {
-    return Times.wallClock() - Times.MINUTE - random.nextLong(4 * Times.DAY);
+    long age = random.nextLong(4 * Times.DAY);
+    return Times.wallClock() - Times.MINUTE - (age - age % (3 * Times.HOUR) / 6);
   }
 
   /** The manifest's values. */
