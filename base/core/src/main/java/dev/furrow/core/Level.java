@@ -20,7 +20,11 @@ public enum Level {
    * of views and change feeds have a provenance.
    */
   V0_4(4),
-  /** Release 0.5.0. */
+  /**
+   * Release 0.5.0. A definition says what its topic is, and doubts of order are stored. Gaps mark
+   * past their range. A stream's lag counts behind {@code ago}. A move may name the state that it
+   * starts from. A recovery from one disk awaits confirmation. A call's entities share an instant.
+   */
   V0_5(5);
 
   /**
