@@ -26,7 +26,7 @@ test.beforeAll(async () => {
   Object.assign(process.env, { FURROW_URL: cluster.nodes[0]?.url, FURROW_TOKEN: cluster.token });
   const common = { version: 1, team: "risk" };
   const stream = { time: "at", feed: "stream", watermark: "caught_up", complete_from: daysAgo(9) };
-  const features = { income: "long", region: "string" };
+  const features = { income: "long", region: "string", fees: "long" };
   await apply({
     views: [
       { name: "people", ...common, ...stream, entity: "borrower", features, readers: [] },
@@ -51,6 +51,7 @@ test.beforeAll(async () => {
       borrower,
       at: daysAgo(ago + 0.01),
       income: (ago < 2 ? 200 : 100) * (1 + (borrower % 3)),
+      fees: borrower % 20 ? 0 : ago < 2 ? 5_000 : 5,
       region: borrower % 2 ? "north" : ago < 2 ? MARKUP : null,
     }));
     await api("/v1/views/people@v1/rows", rows);
@@ -89,6 +90,13 @@ test("a feature's page shows the day on which its values moved", async ({ page }
   await expect(column(page, 3).last()).toHaveText("42");
   await visit(page, "features/asked@v1:twice");
   await expect(week(page)).toContainText("no distribution of its own");
+});
+
+test("a feature that is mostly zero drifts when the rest moves", async ({ page }) => {
+  await open(page, "features/people@v1:fees");
+  await expect(column(page, 7)).toHaveCount(8);
+  test.fail(true, "every decile is 0, so all other values share a bin");
+  expect(await column(page, 7).last().textContent()).not.toBe("Stable");
 });
 
 test("a distribution is for the feature's readers, and is a disclosure", async ({ page }) => {

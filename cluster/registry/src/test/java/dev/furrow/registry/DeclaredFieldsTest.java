@@ -18,6 +18,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -197,6 +198,25 @@ class DeclaredFieldsTest {
     assertThat(again.soFar().table(ID).schema().maxFuture()).hasHours(2);
 
     harness.run(source("time_format: dd.MM.yyyy, time_zone: Europe/Prague"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "the same file's changes")
+  void aViewsFileFromBeforeTheUpgradeChangesNothing() {
+    Command.Apply file =
+        applying(
+            """
+            views:
+              - {name: v, version: 1, team: t, entity: e, time: t, feed: stream, watermark: caught_up, features: {a: long}}
+            """);
+    Catalog catalog = upgraded(afterOld(harness.catalog(), file));
+    assertThat(catalog.table(ID).optionalFields()).containsExactly("a");
+
+    Deliberation again = new Deliberation(catalog, Harness.START + 2, ADMIN, Level.V0_5);
+    assertThat(ApplyRules.apply(again, file).as(Result.Applied.class).changes())
+        .as("the same file's changes")
+        .isEmpty();
+    assertThat(again.soFar().table(ID)).isEqualTo(catalog.table(ID));
   }
 
   @Test

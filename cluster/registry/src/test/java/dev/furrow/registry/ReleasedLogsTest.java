@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Json;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,6 +40,30 @@ class ReleasedLogsTest {
       }
     }
     assertThat(logs).isGreaterThan(90);
+  }
+
+  @Test
+  @KnownBug(failsWith = "retries that pass for reused keys")
+  void aReleasesSnapshotKnowsTheRetriesOfItsCommands() throws IOException {
+    List<String> refused = new ArrayList<>();
+    for (String release : List.of("0.1.0", "7a663c9", "0.3.0")) {
+      for (Bytes.Reader in = fixture(release); in.remaining() > 0; ) {
+        List<Proposal> log = Ruling.list(in, _ -> ReleasedEntries.decode(in.sized()));
+        Registry restored = Registry.restore(in.sized());
+        Registry replayed = new Registry();
+        log.forEach(replayed::apply);
+        log.stream()
+            .filter(entry -> entry.idempotencyKey() != null)
+            .filter(entry -> reusesItsKey(restored, entry) && !reusesItsKey(replayed, entry))
+            .forEach(
+                entry -> refused.add(release + " " + entry.command().getClass().getSimpleName()));
+      }
+    }
+    assertThat(refused).as("retries that pass for reused keys").isEmpty();
+  }
+
+  private static boolean reusesItsKey(Registry registry, Proposal entry) {
+    return registry.apply(entry).result().equals(Result.Refused.REUSED_KEY);
   }
 
   private static List<String> stateOf(Registry registry) {

@@ -11,9 +11,11 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Restores;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Identity;
+import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.SignOn;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -111,6 +113,38 @@ class SignOnTest {
         new LastingChanges(earlier, earlier.signOn().appliedAt(), cluster.catalog(), List.of());
 
     assertThatThrownBy(() -> signOn("ann", lasting.applied())).hasMessageContaining("in no group");
+  }
+
+  @Test
+  @KnownBug(failsWith = "her approval of her own version")
+  void anAuthorWithATokenIsStillTheAuthorOnceSignedOn() {
+    cluster.apply(gate("recorded: [review]"));
+    cluster.run(cluster.token("ann", "cards", Role.MODEL_OWNER), REGISTER);
+    Actor ann = signOn("ann", cluster.catalog());
+
+    assertThat(cluster.submit(ann, null, Harness.passing(1, "review")).result())
+        .as("her approval of her own version")
+        .isInstanceOf(Result.Refused.class);
+  }
+
+  @Test
+  @KnownBug(failsWith = "two people are taken for one")
+  void oneSubjectOfTwoIssuersIsTwoPeople() {
+    Actor ann = signOn("ann", cluster.catalog());
+    cluster.apply(OIDC.replace("login", "other"));
+    var identity =
+        new Identity(
+            "https://other.example.com",
+            List.of("furrow"),
+            "4711",
+            "bo",
+            List.of("modellers"),
+            EXPIRY);
+    Actor bo = SignOn.actorOf(identity, cluster.catalog(), cluster.now());
+
+    assertThat(Identity.areSame(ann.name(), bo.name()))
+        .as("two people are taken for one")
+        .isFalse();
   }
 
   @Test

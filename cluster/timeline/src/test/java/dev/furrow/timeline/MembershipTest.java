@@ -8,6 +8,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.Futures;
 import dev.furrow.registry.Command;
+import dev.furrow.testing.KnownBug;
 import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.wire.Messages;
 import java.nio.file.Files;
@@ -161,6 +162,24 @@ class MembershipTest {
       Stream.of("n1", "n2").forEach(cluster::stop);
       cluster.node("n4").note("without two");
       assertThat(cluster.node("n5").notes()).containsExactly("without two");
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "founds unrecorded")
+  void aFounderThatCannotRecordItFoundsNothing() throws Exception {
+    try (var cluster = new TestCluster(root, 1)) {
+      // Permissions would not stop root.
+      Path mark =
+          Files.createSymbolicLink(root.resolve("identity/founded"), root.resolve("no/such"));
+      TestNode founder = cluster.start("n1");
+      await("it never founds unrecorded")
+          .during(Duration.ofSeconds(20))
+          .atMost(PATIENCE)
+          .until(() -> !founder.timeline.isLeader());
+
+      Files.delete(mark);
+      founder.awaitCurrent();
     }
   }
 

@@ -13,6 +13,7 @@ import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.TopicRig.TopicRecord;
 import dev.furrow.store.engine.Reader;
+import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -126,6 +127,23 @@ class ChangeFeedTest {
   private void publishEmptyLoad() {
     harness.loads.publish(
         harness.loads.begin(TABLE, Kind.LOAD, new TimeRange(0, 20), null), harness.tick(1));
+  }
+
+  @Test
+  @KnownBug(failsWith = "an event that counted once")
+  void anUpgradeDoubtsNoTimeThatAPlainFeedHadCorrected() {
+    harness.write(TABLE, LoadState.STREAMED, TYPES, List.of(event(20)));
+    harness.write(TABLE, LoadState.STREAMED, TYPES, List.of(event(20).retracted(), event(10)));
+    long upgradedAt = harness.tick(1);
+    Sight sight = Sight.at(upgradedAt, harness.loads);
+
+    assertThat(events(upgradedAt)).containsExactly(event(10));
+    assertThat(
+            Reader.waiting()
+                .newestDoubled(
+                    harness.store, TABLE, EntityKey.of(1), 0, Times.NEVER, upgradedAt, sight))
+        .as("an event that counted once")
+        .isEqualTo(Times.BEGINNING);
   }
 
   @Test

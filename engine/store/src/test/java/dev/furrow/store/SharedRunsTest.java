@@ -11,6 +11,7 @@ import dev.furrow.core.Times;
 import dev.furrow.store.engine.Storage;
 import dev.furrow.store.sharing.Agreement;
 import dev.furrow.store.table.Companion;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -242,6 +243,29 @@ class SharedRunsTest {
       other.write(EVENTS, 0, TYPES, List.of(Written.row(1, other.now, 1L, "bank", 7L)));
       assertFirstKeepsItsOwn(other);
     }
+  }
+
+  @Test
+  @KnownBug(failsWith = "runs that only the latecomer has")
+  void aCopyThatMissedLoadsComesToTheSameRuns() {
+    // The third replaces the first.
+    for (long time : List.of(log.now, log.now + 10, log.now)) {
+      long id = log.loads.begin(VIEW, LoadState.Kind.LOAD, new TimeRange(time, time + 10), null);
+      log.write(
+          VIEW,
+          id,
+          TYPES,
+          IntStream.range(0, 300).mapToObj(key -> Written.row(key, time, 0L, "shop", id)).toList());
+      log.loads.publish(id, log.tick(1));
+      log.tick(3 * Times.DAY);
+      copies.subList(0, 2).forEach(Copy::settle);
+    }
+    log.tick(64 * Times.DAY);
+    copies.forEach(Copy::settle);
+
+    assertThat(copies.getLast().reconcile(source -> source).unagreed())
+        .as("runs that only the latecomer has")
+        .isEmpty();
   }
 
   /** A copy that has dropped an abandoned load notes none of its rows as moved. */

@@ -12,6 +12,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
@@ -719,6 +720,40 @@ class ShardHostTest {
     splitTheShard();
     write("a", 10);
     assertChildrenHoldEverything("b");
+  }
+
+  @Test
+  @KnownBug(failsWith = "the hidden rows")
+  void grandchildrenThatReplayTheirAncestorsLogCountEachHiddenRowOnce() throws IOException {
+    cluster.found(1, 3, "a", "b", "c");
+    RowBatch rows = nextRows(100);
+    TimeRange range = new TimeRange(rows.eventTime(0), rows.eventTime(99) + 1);
+    Command begin =
+        new Command.BeginLoad("events", LoadState.Kind.LOAD, range, null, List.of(), null);
+    long load = cluster.commit(begin).result(Result.LoadChanged.class).id();
+    long sealedAt = cluster.commit(new Command.SealLoad(load)).time();
+    cluster
+        .commit(new Command.PublishLoad(load, sealedAt, LoadReport.EMPTY, 1, false))
+        .result(Result.LoadChanged.class);
+    Futures.await(cluster.host("a").write(0, ShardWrite.streamed(TABLE, rows, List.of())));
+    splitTheShard();
+    await().atMost(PATIENCE).until(() -> cluster.retire(0));
+    cluster.commit(new Command.SplitShards(4));
+    cluster.stop("c");
+    for (int shard : List.of(1, 2)) {
+      cluster.commit(new Command.BeginSplit(shard));
+      cluster.commit(new Command.CommitSplit(shard));
+    }
+    cluster.start("c");
+
+    long hidden = 0;
+    for (int shard : List.of(3, 4, 5, 6)) {
+      await().atMost(PATIENCE).until(() -> cluster.host("c").local(shard) != null);
+      hidden +=
+          Futures.await(cluster.host("c").awaitReadable(shard, cluster.time(), PATIENCE))
+              .hiddenRows(TABLE);
+    }
+    assertThat(hidden).as("the hidden rows").isEqualTo(100);
   }
 
   private void splitTheShard() {

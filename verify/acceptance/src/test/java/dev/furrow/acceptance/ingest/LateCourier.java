@@ -41,6 +41,16 @@ final class LateCourier implements AutoCloseable {
     return kept;
   }
 
+  /** Delivers the first write, runs a step, and only then hangs up. Gives the lost status. */
+  CompletableFuture<Integer> loseFirstAnswerAfter(Runnable step) {
+    return kept.thenApply(
+        _ -> {
+          int status = deliver();
+          step.run();
+          return status;
+        });
+  }
+
   /** Passes the kept write on, and returns the status of the node's answer. */
   int deliver() {
     return send(kept.resultNow()).statusCode();

@@ -3,15 +3,19 @@ package dev.furrow.acceptance.manual;
 import static dev.furrow.acceptance.manual.Page.CHECKOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.testing.KnownBug;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** What can be checked of the manual without a cluster. */
 class ManualTest {
@@ -61,6 +65,45 @@ class ManualTest {
     assertThat(Page.at(CHECKOUT.resolve("README.md")).text())
         .containsSubsequence(
             Page.guide("first-model").commands().stream().map(Page.Command::line).toList());
+  }
+
+  @Test
+  @KnownBug(failsWith = "--dir")
+  void theFraudExampleGivesItsClusterAFolder() {
+    assertThat(Page.at(CHECKOUT.resolve("examples/card-fraud/README.md")).text())
+        .contains("furrow cluster start --dir ");
+  }
+
+  @Test
+  @KnownBug(failsWith = "the identity's volume")
+  void theManifestKeepsTheIdentityOnALastingVolumeOfItsOwn() {
+    JsonNode set =
+        new YAMLMapper()
+            .readerFor(JsonNode.class)
+            .<JsonNode>readValues(CHECKOUT.resolve("deploy/kubernetes.yaml"))
+            .readAll()
+            .getLast();
+    JsonNode node = set.at("/spec/template/spec/containers/0");
+
+    assertThat(volumeOf(node, "--identity="))
+        .as("the identity's volume")
+        .isNotEqualTo(volumeOf(node, "--data="))
+        .isIn(set.at("/spec/volumeClaimTemplates").findValuesAsString("name"));
+  }
+
+  private static String volumeOf(JsonNode container, String option) {
+    List<String> arguments = container.get("args").valueStream().map(JsonNode::asString).toList();
+    return container
+        .get("volumeMounts")
+        .valueStream()
+        .filter(
+            mount ->
+                arguments.stream()
+                    .anyMatch(one -> one.startsWith(option + mount.get("mountPath").asString())))
+        .max(Comparator.comparing(mount -> mount.get("mountPath").asString()))
+        .orElseThrow()
+        .get("name")
+        .asString();
   }
 
   @Test
