@@ -21,7 +21,7 @@ import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.scoresets.TableKeys;
 import dev.furrow.server.serving.Others;
-import dev.furrow.server.serving.PartGrants;
+import dev.furrow.server.serving.PlanGrants;
 import dev.furrow.server.training.Recipe;
 import dev.furrow.server.training.Training;
 import dev.furrow.server.training.TrainingRows;
@@ -131,8 +131,8 @@ public final class DistributionRoutes implements RouteGroup {
         unmeasured.add(Distribution.Day.unmeasured(time, "the feature was not available"));
       }
     }
-    disclosures.recordAll(grant, disclosed.stream());
-    new PartGrants(disclosures, grant, timeline.catalog(), plan).recordAll(List.copyOf(linked));
+    new PlanGrants(disclosures, grant, timeline.catalog(), plan)
+        .recordAll(disclosed.stream(), List.copyOf(linked));
     return Distribution.of(measured, unmeasured);
   }
 

@@ -30,6 +30,9 @@ final class Authenticator {
     boolean isNew = header == null || !header.equals(lastHeader);
     String hash = isNew ? Tokens.hashOf(header) : lastHash;
     Actor actor = tokens.actorOf(hash, header);
+    if (!route.givesOwnView) {
+      tokens.requireInTouch();
+    }
     if (isNew) {
       // A token's connections share these, so that they stay in the processor's caches.
       lastHash = hash.intern();

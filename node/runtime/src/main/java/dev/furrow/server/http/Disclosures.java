@@ -3,6 +3,7 @@ package dev.furrow.server.http;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.core.EntityKey;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The log of who was given restricted values. Every call that gives values out tells it. */
@@ -34,8 +35,11 @@ public interface Disclosures {
     }
   }
 
-  /** Never blocks. Throws OVERLOADED if the log is too far behind, so that no value leaves. */
-  void record(Grant grant, EntityKey entity);
+  /**
+   * Completes once the entry is stored, and no value may leave before. Never blocks. Throws
+   * OVERLOADED if the log is too far behind.
+   */
+  CompletableFuture<Void> record(Grant grant, EntityKey entity);
 
   /** Returns once all are stored. Without restrictions the stream is not read. */
   void recordAll(Grant grant, Stream<EntityKey> entities);

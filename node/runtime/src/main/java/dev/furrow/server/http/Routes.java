@@ -53,6 +53,7 @@ public final class Routes {
     boolean changes;
     boolean endsWithItsCaller;
     boolean isVital;
+    boolean givesOwnView;
     private boolean awaitsBarrier;
     int bodyLimit = DEFAULT_BODY_LIMIT;
     Function<FurrowException, Response> errors = Response::error;
@@ -90,6 +91,7 @@ public final class Routes {
     /** For a GET that gives this node's own view, or that judges the age of its answer itself. */
     public Route skipsBarrier() {
       awaitsBarrier = false;
+      givesOwnView = true;
       return this;
     }
 

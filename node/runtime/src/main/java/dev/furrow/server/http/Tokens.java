@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class Tokens {
   private static final String SCHEME = "Bearer ";
 
-  /** A node that is cut off can't learn of revoked tokens, so in time it trusts none. */
+  /**
+   * A node that is cut off can't learn of revoked tokens, so in time it shows none even its own
+   * view.
+   */
   private static final Duration TRUSTED_FOR = Duration.ofMinutes(5);
 
   /** A change is acknowledged once every live node has it, or else after this long. */
@@ -113,6 +116,15 @@ public final class Tokens {
                       catalog.restores().spared(), "that came with the restore")));
     }
     return actor;
+  }
+
+  /** A node that has lost touch can't know that a token, or its right, still stands. */
+  void requireInTouch() {
+    if (!CatalogFreshness.isInTouch(timeline)) {
+      throw new FurrowException(
+          ErrorCode.STALE,
+          "this node has not been in touch with the registry for 5s; try another, or see `furrow status`");
+    }
   }
 
   private Actor signedOn(Catalog catalog, String hash, @Nullable String header) {

@@ -174,9 +174,10 @@ public final class DecisionRoutes implements RouteGroup {
             (digest, alike) -> {
               Restrictions restrictions = onFeatures(catalog, alike.getFirst());
               if (restrictions != null && restrictions.admit(actor)) {
-                disclosures.recordAll(
-                    new Grant(actor, Way.DECISION, restrictions, timeline.time()),
-                    alike.stream().map(Decision::entity));
+                explainer.discloseReasons(
+                    alike,
+                    disclosures,
+                    new Grant(actor, Way.DECISION, restrictions, timeline.time()));
               } else {
                 withheldDigests.add(digest);
               }
@@ -212,11 +213,10 @@ public final class DecisionRoutes implements RouteGroup {
       restrictions = restrictions.and(Restrictions.onInputs(catalog, model));
     }
     Grant grant = new Grant(request.actor(), Way.EXPLANATION, restrictions, decision.asOf());
-    Response answer =
-        refused
-            ? Response.json(Map.of("decision", decision))
-            : Response.of(Response.JSON, explainer.explain(decision, events, disclosures, grant));
-    disclosures.record(grant, decision.entity());
-    return answer;
+    if (refused) {
+      disclosures.recordAll(grant, Stream.of(decision.entity()));
+      return Response.json(Map.of("decision", decision));
+    }
+    return Response.of(Response.JSON, explainer.explain(decision, events, disclosures, grant));
   }
 }

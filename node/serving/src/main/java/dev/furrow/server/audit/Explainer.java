@@ -34,11 +34,12 @@ import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
 import dev.furrow.server.serving.Others;
-import dev.furrow.server.serving.PartGrants;
+import dev.furrow.server.serving.PlanGrants;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -230,8 +231,34 @@ public final class Explainer {
         Approvals.of(catalog.model(decision.model()), decision, annex.wholeResults());
     Question question = new Question(decision, approvals, events, now, others, tables);
     byte[] explanation = Futures.await(inShard.on(decision.entity(), now, Json.bytes(question)));
-    new PartGrants(disclosures, grant, catalog, plan).recordAll(others);
+    new PlanGrants(disclosures, grant, catalog, plan)
+        .recordAll(Stream.of(decision.entity()), others);
     return plan.hasParts() ? withRowsOfParts(explanation, plan, question) : explanation;
+  }
+
+  /** Logs the reasons of one version's decisions under the keys that they read. */
+  void discloseReasons(List<Decision> alike, Disclosures disclosures, Disclosures.Grant grant) {
+    if (grant.restrictions().isEmpty()) {
+      return;
+    }
+    Catalog catalog = timeline.catalog();
+    Plan plan = Plan.compile(catalog, versionToReplay(catalog, alike.getFirst()).spec());
+    List<Others> others = new ArrayList<>();
+    for (Decision decision : plan.hasParts() ? alike : List.<Decision>of()) {
+      try {
+        others.add(
+            Futures.await(gather(plan, decision, decision.asOf(), decision.asOf()))
+                .withoutValues());
+      } catch (FurrowException e) {
+        if (e.code().retryable()) {
+          throw e;
+        }
+        // Its links can no longer be followed, as after an erasure, so only its subject is known.
+        disclosures.recordAll(grant, Stream.of(decision.entity()));
+      }
+    }
+    new PlanGrants(disclosures, grant, catalog, plan)
+        .recordAll(alike.stream().map(Decision::entity), others);
   }
 
   private CompletableFuture<Others> gather(

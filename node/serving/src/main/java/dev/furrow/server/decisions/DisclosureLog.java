@@ -1,6 +1,7 @@
 package dev.furrow.server.decisions;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.http.Disclosures.Grant;
@@ -25,13 +26,25 @@ public record DisclosureLog(Timeline timeline, ShardedLog<Disclosure> log) imple
       Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
 
   private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final Duration CALLERS_PATIENCE = Duration.ofSeconds(4);
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // As with a decision, the answer does not wait.
-  public void record(Grant grant, EntityKey entity) {
-    if (!grant.restrictions().isEmpty()) {
-      entries(grant, grant.restrictions().targets(), entity).forEach(log::record);
+  public CompletableFuture<Void> record(Grant grant, EntityKey entity) {
+    if (grant.restrictions().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
     }
+    List<Disclosure> entries = entries(grant, grant.restrictions().targets(), entity);
+    CompletableFuture<Void> stored =
+        CompletableFuture.allOf(
+            entries.stream().map(log::record).toArray(CompletableFuture<?>[]::new));
+    log.hurry(entries.getFirst());
+    return stored
+        .orTimeout(CALLERS_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(
+            _ -> {
+              throw FurrowException.unavailable(
+                  "restricted values are given out only once that is logged, and the entity's shard takes no writes; see `furrow status`");
+            });
   }
 
   @Override

@@ -38,7 +38,7 @@ import dev.furrow.server.scheduling.Room;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
-import dev.furrow.server.serving.PartGrants;
+import dev.furrow.server.serving.PlanGrants;
 import dev.furrow.server.training.ArrowRows;
 import dev.furrow.server.training.Labels;
 import dev.furrow.timeline.Timeline;
@@ -214,8 +214,8 @@ public final class ScoreSetRoutes implements RouteGroup {
         Catalog catalog = timeline.catalog();
         Restrictions restrictions = Restrictions.on(catalog, set.versionIn(catalog).spec().refs());
         Grant grant = new Grant(request.actor(), Way.SCORE, restrictions, set.asOf());
-        disclosures.recordAll(grant, IntStream.range(0, keys.size()).mapToObj(keys::entity));
-        new PartGrants(disclosures, grant, catalog, job.plan()).recordAll(scored.others());
+        new PlanGrants(disclosures, grant, catalog, job.plan())
+            .recordAll(IntStream.range(0, keys.size()).mapToObj(keys::entity), scored.others());
       }
       return Response.of(
           ArrowRows.MEDIA_TYPE,

@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.util.ByteArrayBuilder;
@@ -170,6 +171,7 @@ public final class History implements RouteGroup {
   private final Disclosures disclosures;
   private final ShardCall<byte[], byte[]> onAnyCopy;
 
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose takes up the inner future.
   public History(Timeline timeline, ShardCalls calls, Workers workers, Disclosures disclosures) {
     this.disclosures = disclosures;
     this.timeline = timeline;
@@ -178,11 +180,13 @@ public final class History implements RouteGroup {
             "history",
             ShardCalls.Pace.INTERACTIVE,
             (_, store, body, ticket) ->
-                workers.lightOrHeavy(
-                    workers.interactive(),
-                    ticket,
-                    () -> answer(store, body, ticket, false),
-                    () -> answer(store, body, ticket, true)));
+                workers
+                    .lightOrHeavy(
+                        workers.interactive(),
+                        ticket,
+                        () -> answer(store, body, ticket, false),
+                        () -> answer(store, body, ticket, true))
+                    .thenCompose(answer -> answer));
   }
 
   @Override
@@ -244,7 +248,8 @@ public final class History implements RouteGroup {
     }
   }
 
-  private byte[] answer(ShardStore store, byte[] body, Ticket ticket, boolean mayBeHeavy) {
+  private CompletableFuture<byte[]> answer(
+      ShardStore store, byte[] body, Ticket ticket, boolean mayBeHeavy) {
     Order order = Json.read(body, Order.class);
     Query query = order.query();
     long asOf = Instants.toRead(timeline, store, query.asOf());
@@ -290,8 +295,8 @@ public final class History implements RouteGroup {
         out.writePOJOProperty("withheld", withheld);
       }
       out.writeEndObject().flush();
-      disclosures.record(grant, query.entity());
-      return bytes.toByteArray();
+      byte[] answer = bytes.toByteArray();
+      return disclosures.record(grant, query.entity()).thenApply(_ -> answer);
     }
   }
 }

@@ -81,14 +81,11 @@ public final class Instants {
   }
 
   /**
-   * For an instant that a caller names. Where entities are erased, a copy that has lost touch can't
-   * know whose past is gone.
+   * For an instant that a caller names. A copy that has lost touch can't know whose past is gone.
    */
   public static void requireAnswerable(Timeline timeline, long asked) {
     timeline.catalog().cluster().requireKnown(asked);
-    if (!timeline.catalog().erasures().isEmpty()) {
-      requireFresh(timeline, timeline.time());
-    }
+    requireFresh(timeline, timeline.time());
   }
 
   /** For an instant that was the copy's newest when a score began. */

@@ -147,6 +147,7 @@ public final class Reading implements RouteGroup {
   }
 
   /** A small read of the present, of features that were read before, stays on its event loop. */
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose takes up the inner future.
   private CompletableFuture<byte[]> readHereIfQuick(Actor recipient, Query query, Ticket ticket) {
     int shard = timeline.shardMap().shardOf(query.entity());
     if (query.asOf() == Times.NEVER
@@ -166,17 +167,19 @@ public final class Reading implements RouteGroup {
           .race(
               ticket,
               attempt ->
-                  evaluators.hereIfQuick(
-                      attempt,
-                      evaluator ->
-                          evaluator.prefetch(
-                              plan,
-                              timeline.catalog(),
-                              store,
-                              ask.entity(),
-                              ask.eventTime(),
-                              ask.asOf()),
-                      evaluator -> answer(evaluator, read, ask, Others.NONE)),
+                  evaluators
+                      .hereIfQuick(
+                          attempt,
+                          evaluator ->
+                              evaluator.prefetch(
+                                  plan,
+                                  timeline.catalog(),
+                                  store,
+                                  ask.entity(),
+                                  ask.eventTime(),
+                                  ask.asOf()),
+                          evaluator -> answer(evaluator, read, ask, Others.NONE))
+                      .thenCompose(answer -> answer),
               () -> onAnyCopy.elsewhere(shard, 0, Json.bytes(read.order())))
           .exceptionallyCompose(
               thrown -> {
@@ -212,7 +215,7 @@ public final class Reading implements RouteGroup {
     ask.requireKeys(plan);
     Read read = new Read(store, order, fed, refusesLag);
     if (!plan.hasParts()) {
-      return CompletableFuture.completedFuture(answer(evaluator, read, ask, Others.NONE));
+      return answer(evaluator, read, ask, Others.NONE);
     }
     return query.asOf() != Times.NEVER || ask.asOf() >= timeline.time()
         ? gatherAndAnswer(read, ask, ticket)
@@ -229,12 +232,14 @@ public final class Reading implements RouteGroup {
         catalog, Plan.compileWithTimes(catalog, features.stream().map(FeatureRef::parse).toList()));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose takes up the inner future.
   private CompletableFuture<byte[]> gatherAndAnswer(Read read, Gatherer.Ask ask, Ticket ticket) {
     return gatherer
         .gather(read.plan(), ask, read.query().asOf() != Times.NEVER, ticket)
         .thenCompose(
             others ->
-                evaluators.onWorker(ticket, evaluator -> answer(evaluator, read, ask, others)));
+                evaluators.onWorker(ticket, evaluator -> answer(evaluator, read, ask, others)))
+        .thenCompose(answer -> answer);
   }
 
   /**
@@ -267,14 +272,15 @@ public final class Reading implements RouteGroup {
     }
   }
 
+  private Feeds.Lag lagOfFeeds(Read read, Others others, long asOf) {
+    return read.fed()
+        .feeds()
+        .lag(timeline.catalog(), read.store(), read.query().entity(), asOf)
+        .worse(others.lag());
+  }
+
   /** How far the slowest feed is behind the event time, as a score would have it of the present. */
-  private long lag(Read read, Others others, long eventTime, long asOf) {
-    Catalog catalog = timeline.catalog();
-    Feeds.Lag feeds =
-        read.fed()
-            .feeds()
-            .lag(catalog, read.store(), read.query().entity(), asOf)
-            .worse(others.lag());
+  private long lag(Read read, Feeds.Lag feeds, long eventTime, long asOf) {
     long lag = CatalogFreshness.lag(timeline, asOf, feeds.micros());
     if (read.refusesLag() && lag > CatalogFreshness.STRICT_LAG) {
       throw stale(feeds, read.store());
@@ -301,7 +307,8 @@ public final class Reading implements RouteGroup {
     return new Gatherer.Ask(query.entity(), query.entities(), eventTime, asOf);
   }
 
-  private byte[] answer(Evaluator evaluator, Read read, Gatherer.Ask ask, Others others) {
+  private CompletableFuture<byte[]> answer(
+      Evaluator evaluator, Read read, Gatherer.Ask ask, Others others) {
     Query query = read.query();
     Plan plan = read.plan();
     long eventTime = ask.eventTime();
@@ -318,25 +325,34 @@ public final class Reading implements RouteGroup {
     Values values =
         evaluator.read(
             plan, timeline.catalog(), read.store(), query.entity(), eventTime, asOf, inputs);
-    Long lag = query.asOf() == Times.NEVER ? lag(read, others, eventTime, asOf) : null;
-    disclosures.record(grant, query.entity());
-    new PartGrants(disclosures, grant, timeline.catalog(), plan).record(others);
-    return Json.bytes(
-        new Answer(
-            eventTime,
-            asOf,
-            lag == null ? null : lag / Times.MILLISECOND,
-            lag != null && lag > CatalogFreshness.STRICT_LAG,
-            IntStream.range(0, plan.size())
-                .mapToObj(
-                    i ->
-                        new Value(
-                            query.features().get(i),
-                            values.boxed(i),
-                            values.status(i),
-                            values.eventTime(i),
-                            values.acceptedAt(i),
-                            values.isDegraded(i)))
-                .toList()));
+    List<Value> found =
+        IntStream.range(0, plan.size())
+            .mapToObj(
+                i ->
+                    new Value(
+                        query.features().get(i),
+                        values.boxed(i),
+                        values.status(i),
+                        values.eventTime(i),
+                        values.acceptedAt(i),
+                        values.isDegraded(i)))
+            .toList();
+    Feeds.Lag feeds = query.asOf() == Times.NEVER ? lagOfFeeds(read, others, asOf) : null;
+    if (feeds != null && !grant.restrictions().isEmpty()) {
+      var _ = lag(read, feeds, eventTime, asOf); // A refusal discloses nothing.
+    }
+    return new PlanGrants(disclosures, grant, timeline.catalog(), plan)
+        .record(query.entity(), others)
+        .thenApply(
+            _ -> {
+              Long lag = feeds == null ? null : lag(read, feeds, eventTime, asOf);
+              return Json.bytes(
+                  new Answer(
+                      eventTime,
+                      asOf,
+                      lag == null ? null : lag / Times.MILLISECOND,
+                      lag != null && lag > CatalogFreshness.STRICT_LAG,
+                      found));
+            });
   }
 }

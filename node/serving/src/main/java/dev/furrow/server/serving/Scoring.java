@@ -298,11 +298,20 @@ public final class Scoring implements RouteGroup {
 
   private CompletableFuture<byte[]> logged(
       Assessment assessment, Holder holder, Assessment.Answer answer) {
-    if (answer.grant() instanceof Disclosures.Grant grant) {
-      disclosures.record(grant, answer.decision().entity());
-      new PartGrants(disclosures, grant, assessment.catalog(), assessment.model().plan())
-          .record(assessment.others());
+    if (!(answer.grant() instanceof Disclosures.Grant grant)) {
+      return decided(assessment, holder, answer);
     }
+    return new PlanGrants(disclosures, grant, assessment.catalog(), assessment.model().plan())
+        .record(answer.decision().entity(), assessment.others())
+        .thenCompose(
+            _ -> {
+              assessment.requireWithinLag();
+              return decided(assessment, holder, answer);
+            });
+  }
+
+  private CompletableFuture<byte[]> decided(
+      Assessment assessment, Holder holder, Assessment.Answer answer) {
     CompletableFuture<Void> stored = log.record(answer.decision());
     holder.calls().noteAnswered(assessment.question(), answer.decision().asOf());
     if (!assessment.question().request().durable()) {

@@ -32,7 +32,7 @@ import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Room;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.DraftViews;
-import dev.furrow.server.serving.PartGrants;
+import dev.furrow.server.serving.PlanGrants;
 import dev.furrow.timeline.Timeline;
 import java.util.List;
 import java.util.Map;
@@ -164,9 +164,8 @@ public final class TrainingRoutes implements RouteGroup {
         byte[] stream =
             Futures.await(
                 workers.background().run(request.ticket(), () -> ArrowRows.encode(recipe, rows)));
-        disclosures.recordAll(grant, IntStream.range(0, labels.size()).mapToObj(labels::entity));
-        new PartGrants(disclosures, grant, training.catalog(recipe), training.plan(recipe))
-            .recordAll(rows.others());
+        new PlanGrants(disclosures, grant, training.catalog(recipe), training.plan(recipe))
+            .recordAll(IntStream.range(0, labels.size()).mapToObj(labels::entity), rows.others());
         return Response.of(ArrowRows.MEDIA_TYPE, stream);
       }
     } finally {

@@ -1,0 +1,17 @@
+# A node that was cut off answered for an erased key or a revoked token
+
+**Found by** a tester (a model).
+
+**How it showed.** It read past instants for five minutes, in a cluster that had no earlier erasure.
+
+**Cause.** That grace was chosen for availability, and such a node can't hear of what is withdrawn.
+
+**Fix.** After 5 s without a proof, `Authenticator` refuses every call but those for the node's own view, and a copy refuses named instants that others forward.
+
+**Not chosen.** Acknowledging only once the grace is over: with one node down, each revocation would take five minutes.
+
+**What stays.** A revoked token can see such a node's status and topology for five minutes, since operators need them in an outage.
+
+**Test.** `WithdrawnAccessTest.afterFiveSecondsAloneANodeGivesOnlyItsOwnView`.
+
+**Cost.** No past instant is read once the registry has been down for 5 s, and scores that are refused then leave no decision. Each call looks at the proof's age once more.
