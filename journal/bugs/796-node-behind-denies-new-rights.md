@@ -6,8 +6,8 @@
 
 **Cause.** Only unknown tokens and `not_found` were confirmed with the registry.
 
-**Fix.** `NotFoundCheck` confirms every call's `forbidden` too, and `Tokens` each refusal that rests on the `oidc` block.
+**Fix.** `NotFoundCheck` confirms every call's `forbidden` too, and `Tokens` each refusal that rests on the `oidc` block. A first attempt missed a route's own check of a JWT's role.
 
-**Test.** `StaleRefusalsTest`.
+**Test.** `StaleRefusalsTest`, `TokensTest`.
 
 **Cost.** Such a 403 waits for a tick.

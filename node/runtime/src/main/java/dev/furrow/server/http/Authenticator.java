@@ -42,7 +42,7 @@ final class Authenticator {
       hasTeam = true;
       onFirstTeam.accept(actor.team());
     }
-    route.access.check(actor);
+    tokens.check(route.access, actor, header);
     return actor;
   }
 

@@ -22,10 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Tokens {
   private static final String SCHEME = "Bearer ";
 
-  /**
-   * A node that is cut off can't learn of revoked tokens, so in time it shows none even its own
-   * view.
-   */
+  /** How long a node that is cut off still shows its own view. */
   private static final Duration TRUSTED_FOR = Duration.ofMinutes(5);
 
   /** A change is acknowledged once every live node has it, or else after this long. */
@@ -147,10 +144,22 @@ public final class Tokens {
     try {
       return SignOn.actorOf(identity, catalog, timeline.time());
     } catch (FurrowException refusal) {
-      SignOn judgedBy = catalog.signOn();
-      throw new Unknown(
-          refusal.code(), refusal.getMessage(), newer -> Objects.equals(newer.signOn(), judgedBy));
+      throw restingOn(catalog.signOn(), refusal);
     }
+  }
+
+  /** Throws unless the actor has access. A JWT's roles may have grown since this node heard. */
+  void check(Access access, Actor actor, @Nullable String header) {
+    try {
+      access.check(actor);
+    } catch (FurrowException refusal) {
+      throw isJwt(secretIn(header)) ? restingOn(timeline.catalog().signOn(), refusal) : refusal;
+    }
+  }
+
+  private static Unknown restingOn(@Nullable SignOn judgedBy, FurrowException refusal) {
+    return new Unknown(
+        refusal.code(), refusal.getMessage(), newer -> Objects.equals(newer.signOn(), judgedBy));
   }
 
   private Unknown unknown(String hash, boolean isJwt) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -15,6 +16,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A token that the node does not know gets 401 only if it can't be new. */
@@ -54,7 +56,23 @@ class TokensTest {
     assertThat(refusal(400).join()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
+  @Test
+  void onlyANodeThatKeepsUpDeniesAJwtARole() {
+    assertThat(refusalOfRole(100)).isCompletedWithValue(ErrorCode.FORBIDDEN);
+    assertThat(refusalOfRole(2_000)).isCompletedWithValue(ErrorCode.UNAVAILABLE);
+  }
+
+  private CompletableFuture<ErrorCode> refusalOfRole(long proofAgeMillis) {
+    Actor actor = new Actor("ann", "cards", Set.of());
+    return refusal(
+        proofAgeMillis, tokens -> tokens.check(Access.role(Role.READER), actor, "Bearer a.b.c"));
+  }
+
   private CompletableFuture<ErrorCode> refusal(long proofAgeMillis) {
+    return refusal(proofAgeMillis, tokens -> tokens.actorOf(HASH, "Bearer secret"));
+  }
+
+  private CompletableFuture<ErrorCode> refusal(long proofAgeMillis, Consumer<Tokens> call) {
     Tokens tokens =
         new Tokens(
             (Timeline)
@@ -71,8 +89,7 @@ class TokensTest {
                         }),
             () -> 0);
     return tokens
-        .confirm(
-            catchThrowableOfType(Tokens.Unknown.class, () -> tokens.actorOf(HASH, "Bearer secret")))
+        .confirm(catchThrowableOfType(Tokens.Unknown.class, () -> call.accept(tokens)))
         .thenApply(FurrowException::code);
   }
 }
