@@ -10,6 +10,7 @@ import dev.furrow.client.Promotion;
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
 import dev.furrow.client.ScoreRequest;
+import dev.furrow.client.Topology;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.local.Cable;
@@ -50,7 +51,15 @@ class LaggingCopyTest {
                 .withLinger(Duration.ZERO));
     cluster.awaitHealth();
     promoteModel();
-    String name = CabledCluster.after(eventually().until(cluster::leader, _ -> true));
+    String leader = eventually().until(cluster::leader, _ -> true);
+    Topology topology = cluster.client.topology();
+    String primary =
+        topology.placement().get(Payments.BORROWER.shard(topology.shards())).getFirst();
+    String name =
+        CabledCluster.NAMES.stream()
+            .filter(node -> !node.equals(leader) && !node.equals(primary))
+            .findFirst()
+            .orElseThrow();
     laggard = cluster.url(name);
     soundNodes =
         CabledCluster.NAMES.stream()
@@ -62,8 +71,7 @@ class LaggingCopyTest {
     Object row =
         Map.of("borrower", 1, "id", WITHHELD, "at", Times.format(Times.wallClock()), "amount", 1);
     Request write = Request.post("/v1/sources/paid/events", Body.json(List.of(row)));
-    // As the primary, the laggard would have the row. It gives that role up once writes miss it.
-    URI door = cluster.url(CabledCluster.after(name));
+    URI door = cluster.url(primary);
     eventually().until(() -> cluster.client.send(write.onlyTo(door)).succeeded());
     Request ready = Request.get("/ready").onlyTo(laggard);
     eventually().until(() -> cluster.client.send(ready).text().contains("the copy of shard"));
