@@ -118,7 +118,7 @@ final class Call {
   private void askNext() {
     if (request.writesRows() && (maybeStored || anyPendingWasSent())) {
       // An abandoned write has to wait out its deadline.
-      if (pending.stream().allMatch(attempt -> attempt.node.seemsDown())) {
+      if (pending.stream().allMatch(attempt -> attempt.node.seemsDown(attempt.beganAt))) {
         timeOut();
       }
       return;

@@ -1,11 +1,13 @@
 package dev.furrow.client;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +22,9 @@ final class ClusterTime {
 
   private static final long HANDICAP_MILLIS = 100;
 
+  /** A node holds the question through an election, which may take this long. */
+  private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(3);
+
   /** Two nodes may fail at once. */
   private static final int ASKED_AT_ONCE = 3;
 
@@ -32,6 +37,19 @@ final class ClusterTime {
   record Sample(long time, long nanos, int slowdown, URI node) {
     long timeIn(long realNanos) {
       return time + (age() + realNanos) / 1_000 / slowdown;
+    }
+
+    /**
+     * A slow answer is old when it comes, and a deadline that was counted from it could have passed
+     * already. An earlier sample shows when, since the question, that time really came.
+     */
+    Sample datedBy(@Nullable Sample earlier, long askedAt) {
+      if (earlier == null || earlier.slowdown != slowdown) {
+        return this;
+      }
+      long overdue = nanos - earlier.nanos - MICROSECONDS.toNanos(time - earlier.time) * slowdown;
+      return new Sample(
+          time, nanos - Math.max(0, Math.min(overdue, nanos - askedAt)), slowdown, node);
     }
 
     long age() {
@@ -93,7 +111,7 @@ final class ClusterTime {
 
   /** A write's retry goes to whoever answers first, so a node that just failed one starts late. */
   private CompletableFuture<Sample> askInTurn(Endpoint node) {
-    Request question = ASK.onlyTo(node.url).withTimeout(Dispatcher.PROBE_TIMEOUT);
+    Request question = ASK.onlyTo(node.url).withTimeout(SURVEY_TIMEOUT);
     return node.lapsedLately()
         ? new CompletableFuture<Request>()
             .completeOnTimeout(question, HANDICAP_MILLIS, MILLISECONDS)
@@ -123,6 +141,7 @@ final class ClusterTime {
   }
 
   private CompletableFuture<Sample> ask(Request request) {
+    long askedAt = System.nanoTime();
     return dispatcher
         .send(request)
         .thenApply(
@@ -133,7 +152,8 @@ final class ClusterTime {
               Answer answer = response.as(Answer.class);
               int slowdown = Objects.requireNonNullElse(answer.slowdown(), 1);
               Sample sample =
-                  new Sample(answer.time(), System.nanoTime(), slowdown, response.node());
+                  new Sample(answer.time(), System.nanoTime(), slowdown, response.node())
+                      .datedBy(newest, askedAt);
               newest = sample;
               return sample;
             });

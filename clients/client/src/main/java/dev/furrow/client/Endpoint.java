@@ -37,9 +37,14 @@ final class Endpoint {
     return avoided;
   }
 
-  /** Not just avoided, as after a moment's silence: nothing has succeeded for a probe's time. */
-  boolean seemsDown() {
-    return avoided && System.nanoTime() - succeededAt >= Dispatcher.PROBE_TIMEOUT.toNanos();
+  /**
+   * Not just avoided, as after a moment's silence: nothing has succeeded for a probe's time. What
+   * came before {@code askedAt} does not count, since the client may have been idle.
+   */
+  boolean seemsDown(long askedAt) {
+    long now = System.nanoTime();
+    return avoided
+        && Math.min(now - succeededAt, now - askedAt) >= Dispatcher.PROBE_TIMEOUT.toNanos();
   }
 
   void avoid() {

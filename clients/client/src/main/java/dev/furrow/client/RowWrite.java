@@ -27,6 +27,7 @@ final class RowWrite {
   private static final long ALLOWANCE = SECONDS.toNanos(2);
 
   private static final long ALLOWANCE_PER_BYTE = SECONDS.toNanos(2) >> 20;
+  private static final long LEAST_USEFUL = MILLISECONDS.toNanos(250);
   private static final long POLL = MILLISECONDS.toNanos(50);
   private static final long LONGEST_PAUSE = MILLISECONDS.toNanos(500);
 
@@ -73,8 +74,8 @@ final class RowWrite {
   }
 
   private Deadline nextDeadline(Sample now) {
-    // The first is mostly lost to a failure, and later ones to a cluster that is slow.
-    allowance *= ++deadlines > 2 ? 2 : 1;
+    // A cluster is at its slowest just after the failure that used up the first.
+    allowance *= ++deadlines > 1 ? 2 : 1;
     long span = Math.min(allowance, left());
     return new Deadline(now.timeIn(span), System.nanoTime() + span);
   }
@@ -106,7 +107,7 @@ final class RowWrite {
                 end(() -> fail(why));
               } else if (!mayRetry()) {
                 retry(last, LONGEST_PAUSE, why);
-              } else if (last != null && now.time() < last.time()) {
+              } else if (last != null && now.timeIn(LEAST_USEFUL) < last.time()) {
                 attempt(last, now.node());
               } else {
                 attempt(nextDeadline(now), now.node());
@@ -148,7 +149,7 @@ final class RowWrite {
         .thenCompose(next -> next);
   }
 
-  /** A busy node lets a question for the time expire, since that has only a second. */
+  /** A busy node lets a question for the time expire, since that has only seconds. */
   private static boolean mayPass(ErrorCode code) {
     return code.retryable() || code == ErrorCode.EXPIRED;
   }

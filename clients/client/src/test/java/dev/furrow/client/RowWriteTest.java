@@ -88,6 +88,35 @@ class RowWriteTest {
     assertThat(client.write("limits@v1", row(1, 1)).rows()).isEqualTo(1);
   }
 
+  @Test
+  void aSlowAnswerAboutTheTimeDoesNotShortenTheNextDeadline() {
+    AtomicLong leftOfRetry = new AtomicLong();
+    node.time =
+        () -> {
+          long told = Times.wallClock();
+          hold(node.received.isEmpty() ? 0 : 1_500);
+          return told;
+        };
+    node.answers =
+        request -> {
+          leftOfRetry.set(deadline(request) - Times.wallClock());
+          return node.received.size() == 1 ? Reply.error(408, "expired") : STORED;
+        };
+    // The first answer of all is slow too, while classes load.
+    try (FurrowClient first = FurrowClient.connect(node.url().toString(), "secret")) {
+      first.write("limits@v1", row(1, 1));
+    }
+    node.received.clear();
+
+    client.write("limits@v1", row(1, 1));
+
+    assertThat(leftOfRetry.get()).isGreaterThan(2_500 * Times.MILLISECOND);
+  }
+
+  private static void hold(long millis) {
+    new CompletableFuture<>().completeOnTimeout(null, millis, MILLISECONDS).join();
+  }
+
   /** A healthy node too holds a write through a failover, and may then leave it in doubt. */
   @ParameterizedTest
   @ValueSource(longs = {0, 700})
