@@ -10,6 +10,7 @@ import dev.furrow.net.ClusterIdentity;
 import dev.furrow.net.ClusterIdentity.Founder;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.NodeAddress;
+import dev.furrow.server.scheduling.SharedPools;
 import dev.furrow.server.simulation.SimulatedClock;
 import dev.furrow.timeline.TimelineSettings;
 import java.io.IOException;
@@ -89,6 +90,7 @@ final class NodeCommand implements Callable<Integer> {
     if (simulated != null) {
       settings = settings.withSimulatedClock(simulated::now);
     }
+    SharedPools.fill();
     Node node = new Node(localNode(), dataFolder, settings, nightlyAt, simulated);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
     LoggerFactory.getLogger(Node.class).error("This node must stop: {}", halted.join());

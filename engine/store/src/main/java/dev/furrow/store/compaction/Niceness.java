@@ -9,7 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets the kernel put scoring first. Linux keeps a nice value for each thread, and ignores Java's
- * thread priorities.
+ * thread priorities. A thread takes the value of whichever starts it and can't lower that, so a
+ * pool that must not yield starts its threads in advance.
  */
 public final class Niceness {
   /** Against one busy thread, a thread this nice gets a tenth of the CPU: its floor. */

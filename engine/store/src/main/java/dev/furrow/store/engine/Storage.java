@@ -24,8 +24,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,7 @@ public final class Storage implements AutoCloseable {
   private final Set<FolderStore> stores = ConcurrentHashMap.newKeySet();
   private final Map<Integer, LoadCache> loadCaches = new ConcurrentHashMap<>();
   private volatile ArchiveCache archive = ArchiveCache.none();
-  private final ExecutorService flushThreads;
+  private final ThreadPoolExecutor flushThreads;
   private final ExecutorService mergeThreads;
   private final ExecutorService longMergeThreads;
 
@@ -74,7 +76,11 @@ public final class Storage implements AutoCloseable {
     this.fileBytes = fileBytes;
     this.budget = new MemoryBudget(memoryBytes, Long.getLong("furrow.tailBytes", memoryBytes));
     this.hook = hook;
-    flushThreads = Executors.newFixedThreadPool(threads, daemons("flush"));
+    flushThreads =
+        new ThreadPoolExecutor(
+            threads, threads, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), daemons("flush"));
+    // One that a yielding thread started would yield too, for good.
+    flushThreads.prestartAllCoreThreads();
     mergeThreads = Executors.newFixedThreadPool(threads, Niceness.yieldingThreads("store-merge"));
     longMergeThreads =
         Executors.newFixedThreadPool(

@@ -69,7 +69,12 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
     threads =
         new ThreadPoolExecutor(
             size, size, 1, TimeUnit.MINUTES, new LinkedTransferQueue<>(), factory);
-    threads.allowCoreThreadTimeOut(true);
+    if (overflow == null) {
+      threads.allowCoreThreadTimeOut(true);
+    } else {
+      // These go before the overflow's, which one that a yielding thread started would not.
+      threads.prestartAllCoreThreads();
+    }
   }
 
   /** For work that is useless when late. It is shed, and no team gets all of many threads. */
