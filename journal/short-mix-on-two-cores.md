@@ -1,6 +1,6 @@
 # The short mix on two slow cores
 
-**Still open.** `ShortMixTest` failed in each of five runs on two cores of a busy host, each time at its first fault. No value was wrong.
+**[Partly fixed since](bugs/813-failovers-on-two-cores.md).** `ShortMixTest` failed in each of five runs on two cores of a busy host, each time at its first fault. No value was wrong.
 
 That fault kills the registry's leader about two seconds after the load begins, and restarts it at once. Both cores are fully busy. In a profile of the nodes just then, a fifth was the interpreter,
 and a third the JVM itself, mostly compiling and loading classes. Writes are accepted again after about 2 s, which is just past the first deadline of a write that was under way. Its second round takes

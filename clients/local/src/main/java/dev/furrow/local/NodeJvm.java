@@ -113,6 +113,13 @@ public final class NodeJvm {
     options.add("-XX:ActiveProcessorCount=" + (smallest ? 2 : Math.max(2, cores)));
     options.add("-XX:+ExitOnOutOfMemoryError");
     options.add("-XX:+UseCompactObjectHeaders");
+    // Otherwise a young node collects its whole heap three times, only for having loaded classes.
+    options.add("-XX:MetaspaceSize=160m");
+    if (cores == 0) {
+      // Off where each node has a core, since it only slows the start. See
+      // journal/short-mix-on-two-cores.md.
+      options.add("-Dfurrow.gentleStart=true");
+    }
     // Counters in a mapped file would make collections wait for a busy disk.
     options.add("-XX:+PerfDisableSharedMem");
     // Netty would take a stack trace of one buffer in 128.

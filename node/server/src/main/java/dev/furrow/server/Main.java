@@ -13,6 +13,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    GentleStart.begin();
     CommandLine line =
         new CommandLine(new Main())
             .setExpandAtFiles(false)

@@ -104,7 +104,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -118,6 +120,10 @@ final class Node implements AutoCloseable {
   private static final long FIXED_HEAP_BYTES = 64 << 20;
 
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+  /** They stop late, since no other node takes their partitions until this one has hung up. */
+  private final List<KafkaIngest> topicReaders = new ArrayList<>();
+
   private final LocalNode self;
   private final Path dataFolder;
   private final NettyTransport transport;
@@ -165,8 +171,6 @@ final class Node implements AutoCloseable {
             Duration.ofMinutes(5),
             shard -> PeerFiles.anyServes(shard, transport, timeline));
     storage.useArchive(archive.cache());
-    // Hang up as soon as the shards have stopped: the others replace a node that has, at once.
-    own(transport);
     shards =
         own(
             new ShardHost(
@@ -179,11 +183,14 @@ final class Node implements AutoCloseable {
                 ShardHost.Options.defaults(
                     settings.tick(),
                     origin != null ? own(origin) : FolderSeeds.of(identity, timeline::catalog))));
+    // Hang up before the stores close, which takes a while: the others then take over at once.
+    own(transport);
     timeline.subscribe(shards::onUpdate);
     timeline.reportFrom(shards::reports);
     own(new DiskWatch(self.name(), dataFolder, timeline, shards, storage));
 
     workers = own(new Workers());
+    own(() -> topicReaders.forEach(KafkaIngest::close));
     metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     backup = own(new ContinuousBackup(transport, timeline, shards, archive, metrics));
     if (origin != null) {
@@ -355,18 +362,18 @@ final class Node implements AutoCloseable {
       DailyUpkeep daily, Disclosures disclosures, BooleanSupplier hasServed) {
     Propagation propagation = new Propagation(self.name(), transport, timeline, shards);
     KafkaIngest kafka =
-        own(
-            serve(
-                new KafkaIngest(
-                    self,
-                    dataFolder,
-                    transport,
-                    timeline,
-                    shards,
-                    calls,
-                    metrics,
-                    propagation,
-                    disclosures)));
+        serve(
+            new KafkaIngest(
+                self,
+                dataFolder,
+                transport,
+                timeline,
+                shards,
+                calls,
+                metrics,
+                propagation,
+                disclosures));
+    topicReaders.add(kafka);
     IngestRoutes ingest =
         serve(
             new IngestRoutes(

@@ -52,6 +52,11 @@ final class Session implements AutoCloseable {
   /** Reading this many records again takes about a tenth of a second. */
   private static final long NEAR = 50_000;
 
+  /** Shards that take longer are short of time, and get fewer and larger writes. */
+  private static final long SLOW_WRITE_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long LONGEST_REST_NANOS = Duration.ofMillis(300).toNanos();
+
   private static final int MOST_CURSORS = 3;
 
   private final Timeline timeline;
@@ -142,6 +147,8 @@ final class Session implements AutoCloseable {
         taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0);
     if (hurries) {
       dueAt = now;
+    } else if (usualWait(now) > SLOW_WRITE_NANOS) {
+      dueAt = now + Math.min(usualWait(now) / 2, LONGEST_REST_NANOS);
     } else if (!isSteady() && !context.topic().own().isEmpty()) {
       dueAt = now + SHORT_REST_NANOS;
     } else if (isAsleep() && context.watch().isSettled()) {
@@ -150,6 +157,17 @@ final class Session implements AutoCloseable {
       dueAt = rounds.next(dueAt, now);
     }
     return true;
+  }
+
+  /** How long the shards keep writes waiting, but for the few that one failure would stop. */
+  private long usualWait(long now) {
+    long[] waits =
+        cursors.stream()
+            .flatMap(cursor -> cursor.feeds().stream())
+            .mapToLong(feed -> feed.waitedNanos(now))
+            .sorted()
+            .toArray();
+    return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
   }
 
   /** Whether the topic has been silent for so long that it has a round only for each watermark. */

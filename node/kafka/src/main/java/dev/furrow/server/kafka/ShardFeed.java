@@ -347,6 +347,11 @@ final class ShardFeed {
         && (sent.isEmpty() || nanos - sent.getFirst().since() < PROMPT_NANOS);
   }
 
+  /** How long its oldest unconfirmed write has waited, or 0. */
+  long waitedNanos(long nanos) {
+    return sent.isEmpty() ? 0 : nanos - sent.getFirst().since();
+  }
+
   boolean isFull() {
     return unconfirmedBytes > mostBytes || waiting.size() + sent.size() > MOST_WRITES;
   }

@@ -15,16 +15,26 @@ final class CpuWait {
   private long ran;
   private long waited;
   private boolean isLong;
+  private boolean isStarved;
 
   private CpuWait() {}
 
   /** Whether it waited for over half as long as it ran. */
   static boolean isLong() {
+    return lately().isLong;
+  }
+
+  /** Whether it waited for over four times as long as it ran. */
+  static boolean isStarved() {
+    return lately().isStarved;
+  }
+
+  private static CpuWait lately() {
     CpuWait own = OF_THREAD.get();
     if (System.nanoTime() - own.reviewedAt >= REVIEW_NANOS) {
       own.review();
     }
-    return own.isLong;
+    return own;
   }
 
   private void review() {
@@ -34,10 +44,11 @@ final class CpuWait {
       long ranNow = Long.parseLong(nanos[0]);
       long waitedNow = Long.parseLong(nanos[1]);
       isLong = 2 * (waitedNow - waited) > ranNow - ran;
+      isStarved = waitedNow - waited > 4 * (ranNow - ran);
       ran = ranNow;
       waited = waitedNow;
     } catch (IOException _) {
-      isLong = false;
+      isLong = isStarved = false;
     }
   }
 }

@@ -18,6 +18,7 @@ public final class CatalogFreshness {
   public static final long UNPROVEN_LAG = STRICT_LAG + Times.MILLISECOND;
 
   private static final long CURRENT_NANOS = CURRENT.toNanos();
+  private static final long ELECTION_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long FRESH_NANOS = ModelSpec.STRICT_LAG.toNanos();
 
   private CatalogFreshness() {}
@@ -29,6 +30,17 @@ public final class CatalogFreshness {
   public static boolean isCurrent(Timeline timeline, ShardStore store, long time) {
     long readableAt = store.readableAt();
     return (time > 0 && readableAt >= time) || timeline.proofAgeNanos(readableAt) < CURRENT_NANOS;
+  }
+
+  /**
+   * Whether the copy keeps up with what this node has heard, in a silence that may be an election.
+   * The other copies then have no more, and the failover needs the time that asking them would
+   * take.
+   */
+  public static boolean awaitsElection(Timeline timeline, ShardStore store) {
+    long readableAt = store.readableAt();
+    return readableAt > timeline.time() - Times.of(CURRENT)
+        && timeline.proofAgeNanos(readableAt) < ELECTION_NANOS;
   }
 
   /** Whether the registry's updates arrive as usual. They stop during an election too. */

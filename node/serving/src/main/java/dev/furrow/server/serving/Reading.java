@@ -155,7 +155,8 @@ public final class Reading implements RouteGroup {
         && !ownDisk.isShunned()
         && query.features().size() <= FEW_FEATURES
         && shards.local(shard) instanceof ShardStore store
-        && CatalogFreshness.isCurrent(timeline, store, 0)
+        && (CatalogFreshness.isCurrent(timeline, store, 0)
+            || CatalogFreshness.awaitsElection(timeline, store))
         && plans.getIfPresent(query.features()) instanceof FedPlan fed
         && !fed.plan().hasParts()) {
       Plan plan = fed.plan();
@@ -291,7 +292,8 @@ public final class Reading implements RouteGroup {
   private FurrowException stale(Feeds.Lag feeds, ShardStore store) {
     String advice = "; /v1/read answers despite lag, and says how much";
     return feeds.micros() > CatalogFreshness.STRICT_LAG
-            && CatalogFreshness.isCurrent(timeline, store, 0)
+            && (CatalogFreshness.isCurrent(timeline, store, 0)
+                || CatalogFreshness.awaitsElection(timeline, store))
         ? new FurrowException(ErrorCode.STALE, feeds.describe() + advice).onEveryNode()
         : new FurrowException(ErrorCode.STALE, "this copy is not known to be current" + advice);
   }

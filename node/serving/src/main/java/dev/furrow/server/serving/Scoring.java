@@ -190,7 +190,7 @@ public final class Scoring implements RouteGroup {
     if (CatalogFreshness.isCurrent(timeline, local, time)) {
       return here.get();
     }
-    return forwarding.isBusy()
+    return forwarding.isBusy() || CatalogFreshness.awaitsElection(timeline, local)
         ? forwarding.hereUnlessStale(shard, here, () -> ticket.call(anywhere))
         : anywhere.get();
   }
