@@ -35,6 +35,7 @@ class InheritedNicenessTest {
     assertThat(jvm.waitFor()).as(output).isZero();
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // Both futures are joined.
   static void main() {
     SharedPools.fill();
     try (Workers workers = new Workers()) {
