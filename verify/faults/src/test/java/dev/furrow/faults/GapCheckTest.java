@@ -5,6 +5,7 @@ import static dev.furrow.faults.check.Promise.GAPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.TimeRange;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Fact.StreamedVersion;
 import dev.furrow.faults.history.Feature;
@@ -57,6 +58,49 @@ class GapCheckTest {
   void aDegradedAnswerNeedsAnAcceptanceAndTheRightSum() {
     assertThat(history.at(22, score(22, 111L, true)).objections(GAPS))
         .contains("nobody accepted", "add up to 101");
+  }
+
+  @Test
+  void theTimesJustPastAGapAreMarkedUnasked() {
+    history
+        .at(50, log(gap("open_gap", 12, 12), gap("resize_gap", 18, 15), gap("close_gap", 32, 15)))
+        .at(17, markedEmptyWindow(17))
+        .at(20, markedEmptyWindow(20))
+        .at(31, score(31, 111L, true));
+    assertThat(history.objections(GAPS)).isEmpty();
+  }
+
+  @Test
+  void noOtherMarkGoesUnaskedThoughItsAnswerLacksNoRow() {
+    history
+        .during(30, 4000, new Fact.Loss(Fact.Loss.Cause.RETENTION))
+        .at(4000, log(gap("open_gap", 12, 15)));
+    Fact beforeTheGap = new Fact.Tally(Feature.LOSSY_RECENT, false, 1, seconds(11), 0L, true);
+    Fact acrossTheGap = new Fact.Tally(Feature.LOSSY_TOTAL, true, 1, seconds(22), 0L, true);
+    for (Fact lie :
+        List.of(beforeTheGap, markedEmptyWindow(17), acrossTheGap, markedEmptyWindow(3620))) {
+      assertThat(history.at((int) (lie.instant() / seconds(1)), lie).objections(GAPS))
+          .contains(lie + ": does without rows, though nobody accepted");
+    }
+  }
+
+  @Test
+  void aCloseEndsTheMarkPastAGap() {
+    history.at(50, log(gap("open_gap", 12, 15), gap("close_gap", 32, 15)));
+    assertThat(history.at(33, score(33, 111L, true)).objections(GAPS)).contains("nobody accepted");
+  }
+
+  private static Fact markedEmptyWindow(int instant) {
+    return new Fact.Tally(Feature.LOSSY_RECENT, false, 0, seconds(instant), 0L, true);
+  }
+
+  private static Fact log(Fact.AuditEntry... entries) {
+    return new Fact.AuditLog(List.of(entries).reversed(), true);
+  }
+
+  private static Fact.AuditEntry gap(String action, int instant, int to) {
+    String detail = "gap 1 (retention) from " + new TimeRange(seconds(5), seconds(to)) + ": lost";
+    return new Fact.AuditEntry(seconds(instant), action, "run_lossy", detail);
   }
 
   @Test

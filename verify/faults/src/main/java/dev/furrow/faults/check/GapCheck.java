@@ -27,6 +27,7 @@ final class GapCheck {
   private final Map<Integer, List<Fact.StreamedVersion>> streamed;
   private final NavigableMap<Long, Op<Fact.Loss>> lossesByStart = new TreeMap<>();
   private final List<Op<Fact.GapAccepted>> acceptances;
+  private final TimesPastGaps timesPastGaps;
 
   GapCheck(History history, Findings findings, Oracle oracle) {
     this.history = history;
@@ -41,6 +42,7 @@ final class GapCheck {
             .collect(Collectors.toMap(Fact.StoredRows::entity, Fact.StoredRows::versions));
     history.all(Fact.Loss.class).forEach(loss -> lossesByStart.put(loss.start(), loss));
     acceptances = history.all(Fact.GapAccepted.class);
+    timesPastGaps = new TimesPastGaps(history);
   }
 
   void run() {
@@ -102,8 +104,7 @@ final class GapCheck {
       }
     } else if (op.fact().degraded()
         && acceptances.stream().noneMatch(newest.getValue()::overlaps)
-        && lacksALostRow(op.fact())) {
-      // The times just past a gap are marked without anybody's word, and lack nothing here.
+        && (!timesPastGaps.explain(op.fact()) || lacksALostRow(op.fact()))) {
       fail(op, "does without rows, though nobody accepted that");
     }
   }

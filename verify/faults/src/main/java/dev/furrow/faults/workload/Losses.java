@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -65,7 +66,7 @@ final class Losses implements AutoCloseable {
     // From here on, every shard has met the loss, so the gap is as large as it gets.
     session.sawPresent(random);
     session.awaitWatermark(Table.LOSSY, session.newest(), random);
-    List<JsonNode> gaps = openGaps(random);
+    List<JsonNode> gaps = gaps(gap -> gap.required("status").asString().equals("open"), random);
     if (random.nextInt(3) == 0) {
       gaps.forEach(gap -> accept(gap, random));
       trickle(PHASE / 4, stopping, random);
@@ -109,14 +110,9 @@ final class Losses implements AutoCloseable {
     return sent.getLast();
   }
 
-  private List<JsonNode> openGaps(RandomGenerator random) {
+  private List<JsonNode> gaps(Predicate<JsonNode> chosen, RandomGenerator random) {
     Request list = Request.get("/v1/gaps?target=" + Table.LOSSY.targetIn(session.run));
-    return session
-        .insist("gaps", list, random)
-        .path("gaps")
-        .valueStream()
-        .filter(gap -> gap.required("status").asString().equals("open"))
-        .toList();
+    return session.insist("gaps", list, random).path("gaps").valueStream().filter(chosen).toList();
   }
 
   private void accept(JsonNode gap, RandomGenerator random) {
@@ -136,6 +132,16 @@ final class Losses implements AutoCloseable {
       trickle(PHASE / 4, stopping, random);
     }
     batches.load(Table.LOSSY, from, to, rows, false, random);
+    // A close must not make up for a load that failed to fill the range.
+    gaps(now -> now.required("id").equals(gap.required("id")) && lacksOnlyTimesAhead(now), random)
+        .forEach(loaded -> closeGap(loaded, random));
+  }
+
+  private static boolean lacksOnlyTimesAhead(JsonNode gap) {
+    return gap.required("missing").isEmpty() && gap.has("missing_ahead");
+  }
+
+  private void closeGap(JsonNode gap, RandomGenerator random) {
     String close = "/v1/gaps/" + gap.required("id").asLong() + "/close";
     session.insist(
         "close of a gap", Session.post(close, Map.of("reason", "none is dated ahead")), random);
