@@ -21,7 +21,7 @@ public final class Rivals {
 
   public static Rivals of(Collection<Note> notes) {
     Rivals rivals = new Rivals();
-    notes.forEach(rivals::add);
+    notes.stream().sorted(Note.AS_ACCEPTED).forEach(rivals::add);
     return rivals;
   }
 
@@ -51,8 +51,11 @@ public final class Rivals {
     return verdict;
   }
 
-  public boolean isEmpty() {
-    return heads.isEmpty();
+  /** Whether each does what that record does, under the same key. */
+  public boolean areLike(Provenance record) {
+    return heads.stream()
+        .map(Note::provenance)
+        .allMatch(head -> head.kind() == record.kind() && head.key() == record.key());
   }
 
   /** Whether any is known to be later than one of their own. */

@@ -1,7 +1,11 @@
 package dev.furrow.store;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FieldType;
+import dev.furrow.core.rows.RowBatch;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +51,19 @@ public record RowVersion(
     }
     return new RowVersion(
         entity, eventTime, id, acceptedAt, loadId, retraction, standing, values.subList(0, size));
+  }
+
+  /** Whether a row of its entity and id says anything else. */
+  public boolean differsFrom(RowBatch rows, int row) {
+    return eventTime != rows.eventTime(row)
+        || retraction != rows.isRetraction(row)
+        || IntStream.range(0, rows.fieldCount())
+            .anyMatch(field -> !Objects.equals(value(field), asStored(rows, field, row)));
+  }
+
+  private static @Nullable Object asStored(RowBatch rows, int field, int row) {
+    boolean isBits = !rows.isNull(field, row) && !rows.types().get(field).equals(FieldType.STRING);
+    return isBits ? (Object) rows.value(field, row) : rows.boxed(field, row);
   }
 
   /** A field's value, or null. */

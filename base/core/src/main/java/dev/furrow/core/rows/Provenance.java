@@ -16,6 +16,8 @@ import java.util.function.IntToLongFunction;
  * @param key a hash of its key, or {@link #NO_KEY}. A reject of release 0.3.0 has only a {@link
  *     Stamp}'s.
  * @param role what the definition said of that key, when the record was read
+ * @param isInTurn whether a reader gave it to its shard, as opposed to a replay. Level 4 did not
+ *     say.
  */
 public record Provenance(
     Kind kind,
@@ -26,7 +28,8 @@ public record Provenance(
     long writtenAt,
     long key,
     Clock clock,
-    KeyRole role) {
+    KeyRole role,
+    boolean isInTurn) {
   /** What the record does. Their order is stored. */
   public enum Kind {
     ROW,
@@ -92,13 +95,15 @@ public record Provenance(
   private static final List<Clock> CLOCKS = List.of(Clock.values());
   private static final List<KeyRole> ROLES = List.of(KeyRole.values());
   private static final int OFFSET_BITS = 44;
+  private static final int IN_TURN = 1 << 12;
 
   /** By how much two writers' clocks may differ. */
   private static final long SKEW = 2 * Times.SECOND;
 
   public Provenance(
       Kind kind, int topic, int partition, int epoch, long offset, long writtenAt, long key) {
-    this(kind, topic, partition, epoch, offset, writtenAt, key, Clock.UNJUDGED, KeyRole.NONE);
+    this(
+        kind, topic, partition, epoch, offset, writtenAt, key, Clock.UNJUDGED, KeyRole.NONE, false);
   }
 
   /** The reverse of {@link #cells}. */
@@ -113,7 +118,8 @@ public record Provenance(
         cell.applyAsLong(5),
         cell.applyAsLong(6),
         stored(CLOCKS, (traits >>> 4) & 0xf),
-        stored(ROLES, traits >>> 8));
+        stored(ROLES, (traits & ~IN_TURN) >>> 8),
+        (traits & IN_TURN) != 0);
   }
 
   private static <T> T stored(List<T> all, long index) {
@@ -125,16 +131,23 @@ public record Provenance(
 
   @SuppressWarnings("EnumOrdinal") // Each promises its order.
   public long[] cells() {
-    long traits = kind.ordinal() | clock.ordinal() << 4 | role.ordinal() << 8;
+    long traits =
+        kind.ordinal() | clock.ordinal() << 4 | role.ordinal() << 8 | (isInTurn ? IN_TURN : 0);
     return new long[] {traits, topic, partition, epoch, offset, writtenAt, key};
   }
 
   public Provenance as(Kind other) {
-    return new Provenance(other, topic, partition, epoch, offset, writtenAt, key, clock, role);
+    return new Provenance(
+        other, topic, partition, epoch, offset, writtenAt, key, clock, role, isInTurn);
   }
 
   public Provenance judged(Clock worth, KeyRole meaning) {
-    return new Provenance(kind, topic, partition, epoch, offset, writtenAt, key, worth, meaning);
+    return new Provenance(
+        kind, topic, partition, epoch, offset, writtenAt, key, worth, meaning, isInTurn);
+  }
+
+  public Provenance inTurn(boolean is) {
+    return new Provenance(kind, topic, partition, epoch, offset, writtenAt, key, clock, role, is);
   }
 
   /** For a row of a log entry. Only a shard itself gives a view a {@link Kind#RETRACTION}. */
@@ -154,7 +167,8 @@ public record Provenance(
    */
   public boolean precedes(long acceptedAt, Provenance other, long otherAcceptedAt) {
     if (sharesPartitionWith(other)) {
-      return other.follows(this);
+      return wasReadBefore(acceptedAt, other, otherAcceptedAt)
+          || (other.follows(this) && !other.wasReadBefore(otherAcceptedAt, this, acceptedAt));
     }
     boolean cameFirst = acceptedAt <= otherAcceptedAt;
     if (other.isPosted() ? cameFirst : acceptedAt < other.writtenAt) {
@@ -163,6 +177,21 @@ public record Provenance(
     return (cameFirst && clock == Clock.TRUSTED && other.clock == Clock.TRUSTED)
         ? writtenAt < other.writtenAt
         : writtenBy() < (other.isPosted() ? otherAcceptedAt : other.writtenAt);
+  }
+
+  /**
+   * A reader gives a shard no record twice. So what it gives later is the later in its partition,
+   * even if brokers that were put back have given it a lower epoch or offset.
+   */
+  private boolean wasReadBefore(long acceptedAt, Provenance other, long otherAcceptedAt) {
+    return other.isInTurn
+        && acceptedAt < otherAcceptedAt
+        && (!isOutOfTurn() || acceptedAt < other.writtenAt);
+  }
+
+  /** Whether the shard is known to have got it apart from its partition's other records. */
+  public boolean isOutOfTurn() {
+    return isJudged() && !isInTurn;
   }
 
   /** The latest that it can have been written by any writer's clock, or {@link Times#NEVER}. */

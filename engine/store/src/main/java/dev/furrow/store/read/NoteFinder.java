@@ -3,6 +3,7 @@ package dev.furrow.store.read;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.store.Note;
 import dev.furrow.store.block.BlockSet;
@@ -14,6 +15,7 @@ import dev.furrow.store.block.RowId;
 import dev.furrow.store.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Lists the provenances that a companion table has for an entity, in no order. */
 final class NoteFinder {
@@ -30,12 +32,27 @@ final class NoteFinder {
       TimeRange range,
       long acceptedBy,
       Runnable onLongWork) {
+    return find(owner, parts, entity, range, Times.BEGINNING, acceptedBy, _ -> true, onLongWork);
+  }
+
+  List<Note> find(
+      Table owner,
+      List<Part> parts,
+      EntityKey entity,
+      TimeRange range,
+      long acceptedFrom,
+      long acceptedBy,
+      Predicate<Note> wanted,
+      Runnable onLongWork) {
     blocks.reset(Dictionaries.NONE, range.from(), range.to());
     for (Part part : parts) {
-      if (part.overlaps(range.from(), range.to()) && part.minAccepted() <= acceptedBy) {
+      if (part.overlaps(range.from(), range.to())
+          && part.minAccepted() <= acceptedBy
+          && part.maxAccepted() >= acceptedFrom) {
         part.find(entity, blocks);
       }
     }
+    long erasedAt = owner.erased().erasedAt(entity, acceptedBy);
     List<Note> found = new ArrayList<>();
     for (int i = 0; i < blocks.size(); i++) {
       if (found.size() >= ArrivalFinder.MANY) {
@@ -44,13 +61,17 @@ final class NoteFinder {
       BlockView block = blocks.get(i);
       int end = block.firstRowFrom(range.to());
       for (int row = block.firstRowFrom(range.from()); row < end; row++) {
-        if (block.columns().cell(Columns.ACCEPTED, row) <= acceptedBy) {
-          found.add(read(block.columns(), row));
+        long acceptedAt = block.columns().cell(Columns.ACCEPTED, row);
+        if (acceptedAt >= acceptedFrom
+            && acceptedAt <= acceptedBy
+            && !ErasedRows.covers(erasedAt, block.time(row), acceptedAt)) {
+          Note note = read(block.columns(), row);
+          if (wanted.test(note)) {
+            found.add(note);
+          }
         }
       }
     }
-    long erasedAt = owner.erased().erasedAt(entity, acceptedBy);
-    found.removeIf(note -> ErasedRows.covers(erasedAt, note.time(), note.acceptedAt()));
     return found;
   }
 

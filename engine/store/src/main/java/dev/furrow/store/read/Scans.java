@@ -143,12 +143,30 @@ public final class Scans {
   }
 
   public List<Note> notes(Companion kind, EntityKey entity, TimeRange range, long acceptedBy) {
+    return notes(kind, entity, range, Times.BEGINNING, acceptedBy, _ -> true);
+  }
+
+  public List<Note> notes(
+      Companion kind,
+      EntityKey entity,
+      TimeRange range,
+      long acceptedFrom,
+      long acceptedBy,
+      Predicate<Note> wanted) {
     try (Table.Pinned pinned =
         table.companion(kind).pin(health, part -> part.overlaps(range.from(), range.to()))) {
       return pinned.parts().isEmpty()
           ? List.of()
           : new NoteFinder(false)
-              .find(table, pinned.parts(), entity, range, acceptedBy, health::check);
+              .find(
+                  table,
+                  pinned.parts(),
+                  entity,
+                  range,
+                  acceptedFrom,
+                  acceptedBy,
+                  wanted,
+                  health::check);
     }
   }
 

@@ -21,6 +21,9 @@ final class Steps {
     /** Numbers the partitions from 1. */
     int partition;
 
+    /** Grows whenever its partition's offsets start again. */
+    int log;
+
     Timed(Step step, long writtenAt, long acceptedAt) {
       this.step = step;
       this.writtenAt = Math.min(writtenAt, acceptedAt);
@@ -29,6 +32,16 @@ final class Steps {
   }
 
   private record Placed(Timed timed, Provenance record) {}
+
+  private static final Comparator<Placed> PARTITIONS =
+      Comparator.comparingInt((Placed one) -> one.record().topic())
+          .thenComparingInt(one -> one.record().partition());
+
+  private static final Comparator<Placed> AS_READ =
+      PARTITIONS
+          .thenComparingLong(one -> one.timed().acceptedAt)
+          .thenComparing(one -> one.record().isOutOfTurn())
+          .thenComparing(Placed::record, Provenance.BY_PARTITION);
 
   // The sorts are stable. They break ties between partitions both ways, so that those disagree.
   private static final Comparator<Timed> AS_WRITTEN =
@@ -57,8 +70,12 @@ final class Steps {
 
   /** Call it once, after all are added. */
   Served settle() {
+    numberLogs();
     keepKnownOrder();
-    records.sort(Comparator.comparing(Placed::record, Provenance.BY_PARTITION));
+    records.sort(
+        PARTITIONS
+            .thenComparingInt(one -> one.timed().log)
+            .thenComparing(Placed::record, Provenance.BY_PARTITION));
     // A replayed record was written before those that follow it were accepted.
     for (int i = records.size() - 1; i > 0; i--) {
       if (continuesPartition(i)) {
@@ -83,6 +100,23 @@ final class Steps {
     Outcome accepted = new Outcome(false);
     all.stream().sorted(AS_ACCEPTED).forEach(one -> accepted.apply(one.step, one.acceptedAt));
     return new Served(written.served(), accepted.served(), written.buriesRow());
+  }
+
+  /** A reader goes back only where the brokers have lost what it had read. */
+  private void numberLogs() {
+    records.sort(AS_READ);
+    Provenance last = null;
+    int log = 0;
+    for (Placed one : records) {
+      if (one.record().isInTurn()
+          && last != null
+          && one.record().sharesPartitionWith(last)
+          && !one.record().follows(last)) {
+        log++;
+      }
+      one.timed().log = log;
+      last = one.record().isOutOfTurn() ? last : one.record();
+    }
   }
 
   /** A record counts as accepted no later than any that it is known to precede. */

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores one write of a source's change feed.
@@ -47,9 +48,12 @@ final class ChangeAppender {
     /** Whether a doubt may have been noted and not ended. */
     boolean mayBeInDoubt;
 
+    /** Its last change that this write has stored. */
+    @Nullable Integer lastRow;
+
     Event(Places places, List<Note> notes) {
       this.places = places;
-      notes.forEach(this::add);
+      notes.stream().sorted(Note.AS_ACCEPTED).forEach(this::add);
       mayBeInDoubt =
           notes.stream()
                   .map(Note::provenance)
@@ -128,8 +132,16 @@ final class ChangeAppender {
       return;
     }
     boolean isChange = note.provenance().kind() == Kind.CHANGE;
+    if (isChange
+        && verdict == Verdict.IN_DOUBT
+        && againstRetractions == Verdict.NEWEST
+        && changesNothing(row, event)) {
+      replace(row, event.places);
+      return;
+    }
     if (isChange) {
       replace(row, event.places);
+      event.lastRow = row;
     }
     if (!isChange || againstRetractions == Verdict.OVERTAKEN) {
       write.stored.add(write.retraction(row, note.time()));
@@ -142,6 +154,13 @@ final class ChangeAppender {
       event.times.keySet().forEach(time -> write.endNote(Companion.DOUBTED, row, time));
       event.mayBeInDoubt = false;
     }
+  }
+
+  private boolean changesNothing(int row, Event event) {
+    Set<Long> times = event.places.streamed();
+    return rows.isRetraction(row)
+        ? times.isEmpty()
+        : times.equals(Set.of(rows.eventTime(row))) && write.repeats(row, event.lastRow);
   }
 
   /** Notes those of a load's rows that the change feed has moved already. */

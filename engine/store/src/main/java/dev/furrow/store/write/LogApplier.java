@@ -187,7 +187,7 @@ public final class LogApplier {
     RowBatch rows = write.rows();
     boolean isStreamed = write.loadId() == LoadState.STREAMED;
     if (isStreamed && rows.hasProvenances()) {
-      NotedWrite noted = new NotedWrite(table, rows, acceptedAt);
+      NotedWrite noted = new NotedWrite(table, new Scans(table, health), rows, acceptedAt);
       List<Provenance> records =
           IntStream.range(0, rows.size())
               .boxed()
@@ -197,13 +197,13 @@ public final class LogApplier {
       if (records.stream().anyMatch(Provenance::isOfSource)) {
         changeAppender(noted).stream(isJudged, write.replay() != null);
       } else {
-        new ViewAppender(noted, new Scans(table, health)).stream(isJudged, write.replay() != null);
+        new ViewAppender(noted).stream(isJudged, write.replay() != null);
       }
       noted.appendTo(tables, appender);
       return;
     }
     if (!isStreamed && table.has(Companion.CHANGES)) {
-      NotedWrite noted = new NotedWrite(table, rows, acceptedAt);
+      NotedWrite noted = new NotedWrite(table, new Scans(table, health), rows, acceptedAt);
       changeAppender(noted).checkStaged();
       noted.appendTo(tables, appender);
     }

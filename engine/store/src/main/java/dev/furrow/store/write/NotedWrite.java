@@ -2,27 +2,37 @@ package dev.furrow.store.write;
 
 import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.store.Loads;
 import dev.furrow.store.Note;
+import dev.furrow.store.Sight;
 import dev.furrow.store.block.RowId;
+import dev.furrow.store.read.Scans;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What one write comes to: the rows to store, and the notes on them for each {@link Companion}. */
 final class NotedWrite {
   final Table table;
+  final Scans scans;
   final RowBatch rows;
   final long acceptedAt;
   final RowBatch.Builder stored;
   private final Map<Companion, RowBatch.Builder> notes = new EnumMap<>(Companion.class);
 
-  NotedWrite(Table table, RowBatch rows, long acceptedAt) {
+  NotedWrite(Table table, Scans scans, RowBatch rows, long acceptedAt) {
+    this.scans = scans;
     this.table = table;
     this.rows = rows;
     this.acceptedAt = acceptedAt;
@@ -31,6 +41,32 @@ final class NotedWrite {
 
   Note noteOf(int row, Provenance record) {
     return new Note(rows.eventTime(row), RowId.of(rows, row), acceptedAt, record);
+  }
+
+  /**
+   * Whether a row says just what its last streamed version does, so that their order is no matter.
+   *
+   * @param earlier that version, if it is a row of this write
+   */
+  boolean repeats(int row, @Nullable Integer earlier) {
+    if (earlier != null) {
+      return rows.isRetraction(row) == rows.isRetraction(earlier)
+          && IntStream.range(0, rows.fieldCount())
+              .allMatch(
+                  field -> Objects.equals(rows.boxed(field, row), rows.boxed(field, earlier)));
+    }
+    AtomicBoolean isSame = new AtomicBoolean();
+    scans.history(
+        rows.entity(row),
+        new TimeRange(rows.eventTime(row), rows.eventTime(row) + 1),
+        Sight.at(acceptedAt, Loads.NONE),
+        version -> {
+          if (version.id().toString().equals(rows.idText(row))) {
+            isSame.set(!version.differsFrom(rows, row));
+          }
+          return true;
+        });
+    return isSame.get();
   }
 
   /** A row's entity and id at a time, as a retraction. */

@@ -15,12 +15,14 @@ import dev.furrow.store.Rivals.Verdict;
 import dev.furrow.store.read.Scans;
 import dev.furrow.store.table.Companion;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -46,6 +48,12 @@ final class ViewAppender {
     private final Map<Long, Rivals> byTime = new HashMap<>();
     private final Map<Long, Keyed> byKey = new HashMap<>();
 
+    /** By event time, the last row that this write has stored. */
+    final Map<Long, Integer> lastRows = new HashMap<>();
+
+    /** The event times that have had a record, among those of this write. */
+    final Set<Long> named = new HashSet<>();
+
     Rivals at(long time) {
       return byTime.computeIfAbsent(time, _ -> new Rivals());
     }
@@ -67,6 +75,7 @@ final class ViewAppender {
 
     void add(Note note) {
       at(note.time()).add(note);
+      named.add(note.time());
       Keyed key = keyOf(note);
       key.rivals.add(note);
       if (note.provenance().role().mayNameRow()) {
@@ -85,9 +94,9 @@ final class ViewAppender {
   private final RowBatch rows;
   private final Scans scans;
 
-  ViewAppender(NotedWrite write, Scans scans) {
+  ViewAppender(NotedWrite write) {
     this.write = write;
-    this.scans = scans;
+    scans = write.scans;
     rows = write.rows;
   }
 
@@ -121,15 +130,16 @@ final class ViewAppender {
 
   private void apply(int row, Note note, History history) {
     Verdict verdict = history.at(note.time()).judge(note);
-    if (verdict != Verdict.OVERTAKEN) {
-      write.stored.add(rows, row, note.provenance().link());
-    }
-    if (verdict == Verdict.IN_DOUBT) {
+    if (verdict == Verdict.IN_DOUBT && !changesNothing(row, note, history)) {
       write.doubt(row, note.time());
     } else if (verdict == Verdict.NEWEST
         && write.has(Companion.DOUBTED)
-        && !history.at(note.time()).isEmpty()) {
+        && history.named.contains(note.time())) {
       write.endNote(Companion.DOUBTED, row, note.time());
+    }
+    if (verdict != Verdict.OVERTAKEN) {
+      write.stored.add(rows, row, note.provenance().link());
+      history.lastRows.put(note.time(), row);
     }
     Keyed key = history.keyOf(note);
     boolean isLastOfKey = key.rivals.judge(note) == Verdict.NEWEST;
@@ -146,6 +156,13 @@ final class ViewAppender {
     }
   }
 
+  private boolean changesNothing(int row, Note note, History history) {
+    Provenance record = note.provenance();
+    return history.at(note.time()).areLike(record)
+        && (record.isDeletion() || history.keyOf(note).standing.containsKey(note.time()))
+        && write.repeats(row, history.lastRows.get(note.time()));
+  }
+
   /** Settles a version against a record under its key that is dated earlier. */
   private void undo(int row, Note version, Note record, History history) {
     long time = version.time();
@@ -153,7 +170,7 @@ final class ViewAppender {
       return;
     }
     if (record.provenance().role() == KeyRole.ROW && version.precedes(record)) {
-      Provenance retraction = record.provenance().as(Kind.RETRACTION);
+      Provenance retraction = record.provenance().as(Kind.RETRACTION).inTurn(false);
       write.stored.add(write.retraction(row, time).availableAt(retraction.link()));
       write.note(Companion.RECORDS, row, time, retraction.cells());
     } else {
@@ -163,30 +180,55 @@ final class ViewAppender {
   }
 
   private Map<EntityKey, History> histories() {
-    Map<EntityKey, TimeRange> spans = new HashMap<>();
+    Map<EntityKey, Newcomers> byEntity = new HashMap<>();
     for (int row = 0; row < rows.size(); row++) {
-      boolean mayMove =
-          rows.provenance(row) instanceof Provenance record && record.role().mayNameRow();
-      spans.merge(
-          rows.entity(row),
-          mayMove ? TimeRange.ALL : instantOf(row),
-          (a, b) -> new TimeRange(Math.min(a.from(), b.from()), Math.max(a.to(), b.to())));
+      if (rows.provenance(row) instanceof Provenance record) {
+        byEntity
+            .computeIfAbsent(rows.entity(row), _ -> new Newcomers())
+            .add(write.noteOf(row, record));
+      }
     }
     Map<EntityKey, History> histories = new HashMap<>();
-    spans.forEach((entity, span) -> histories.put(entity, historyOf(entity, span)));
+    byEntity.forEach((entity, own) -> histories.put(entity, historyOf(entity, own)));
     return histories;
   }
 
-  private History historyOf(EntityKey entity, TimeRange span) {
+  /** An entity may have millions of records, so this leaves out those that can have no say. */
+  private History historyOf(EntityKey entity, Newcomers own) {
     History history = new History();
-    TimeRange upToSpan = new TimeRange(Times.BEGINNING, span.to());
+    long first = own.firstTime();
+    TimeRange reach = own.reach();
     List<Note> notes =
-        new ArrayList<>(scans.notes(Companion.RECORDS, entity, span, write.acceptedAt));
-    notes.addAll(scans.notes(Companion.DELETIONS, entity, upToSpan, write.acceptedAt));
-    // Copies find them in different orders, and must decide alike.
-    notes.sort(
-        Comparator.comparingLong(Note::acceptedAt)
-            .thenComparing(Note::provenance, Provenance.BY_PARTITION));
+        new ArrayList<>(
+            scans.notes(
+                Companion.DELETIONS,
+                entity,
+                new TimeRange(Times.BEGINNING, reach.to()),
+                write.acceptedAt));
+    if (reach.from() < first) {
+      notes.addAll(
+          scans.notes(
+              Companion.RECORDS,
+              entity,
+              new TimeRange(reach.from(), first),
+              own.rivalsAcceptedFrom(),
+              write.acceptedAt,
+              own::mayYieldTo));
+    }
+    Predicate<Note> hasSay =
+        note -> {
+          history.named.add(note.time());
+          return note.time() > first || own.mayYieldTo(note);
+        };
+    notes.addAll(
+        scans.notes(
+            Companion.RECORDS,
+            entity,
+            new TimeRange(first, reach.to()),
+            Times.BEGINNING,
+            write.acceptedAt,
+            hasSay));
+    notes.sort(Note.AS_ACCEPTED);
     Map<Boolean, List<Note>> byRetraction =
         notes.stream()
             .collect(

@@ -4,6 +4,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
@@ -240,7 +241,8 @@ final class Cursor implements AutoCloseable {
     Table table = context.assignment().table();
     if (Provenances.isNeeded(table, row)) {
       Provenance source =
-          Provenances.of(record, topic.identity(), feed.watermark(record.partition()), now);
+          Provenances.of(record, topic.identity(), feed.watermark(record.partition()), now)
+              .inTurn(context.assignment().level().isAtLeast(Level.V0_5));
       Form form =
           record.value() == null ? Form.TOMBSTONE : Form.of(row, context.decoder().saidDeleted());
       Provenances.give(context.assignment(), row, source, LogSampler.timeOf(record), form, now);

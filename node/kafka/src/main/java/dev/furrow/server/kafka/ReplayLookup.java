@@ -1,7 +1,6 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.FieldType;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -162,7 +161,7 @@ final class ReplayLookup {
           && isNoted(held)) {
         return Match.EARLIER;
       }
-      if (differs(held.versions().getLast(), rows, row)) {
+      if (held.versions().getLast().differsFrom(rows, row)) {
         return Match.OTHER;
       }
       // A record does more than give values: it may delete, bring back or move.
@@ -248,17 +247,5 @@ final class ReplayLookup {
             .filter(one -> one.acceptedAt() == last && !one.retraction())
             .count();
     return notes.size() >= Math.max(1, versions);
-  }
-
-  private static boolean differs(RowVersion stored, RowBatch rows, int row) {
-    return stored.eventTime() != rows.eventTime(row)
-        || stored.retraction() != rows.isRetraction(row)
-        || IntStream.range(0, rows.fieldCount())
-            .anyMatch(field -> !Objects.equals(stored.value(field), asStored(rows, field, row)));
-  }
-
-  private static @Nullable Object asStored(RowBatch rows, int field, int row) {
-    boolean isBits = !rows.isNull(field, row) && !rows.types().get(field).equals(FieldType.STRING);
-    return isBits ? (Object) rows.value(field, row) : rows.boxed(field, row);
   }
 }

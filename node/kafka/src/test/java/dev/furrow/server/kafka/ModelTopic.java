@@ -130,14 +130,14 @@ final class ModelTopic {
       public synchronized ConsumerRecords<ByteBuffer, ByteBuffer> poll(Duration wait) {
         List<TopicPartition> unread =
             assignment().stream()
-                .filter(at -> position(at) < end(at.partition()))
+                .filter(at -> position(at) != end(at.partition()))
                 .sorted(Comparator.comparingInt(TopicPartition::partition))
                 .toList();
         if (unread.isEmpty()) {
           return ConsumerRecords.empty();
         }
         TopicPartition at = unread.get(random.nextInt(unread.size()));
-        if (position(at) < start(at.partition())) {
+        if (position(at) < start(at.partition()) || position(at) > end(at.partition())) {
           throw new OffsetOutOfRangeException(Map.of(at, position(at)));
         }
         var records =

@@ -13,6 +13,7 @@ import dev.furrow.catalog.parse.DefinitionParser;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
@@ -230,6 +231,13 @@ final class OneShardNode implements AutoCloseable {
       new RejectGap(timeline, table().id()).closeOpenedBy(Times.NEVER, Actor.CLUSTER, "replayed");
     }
     return outcome;
+  }
+
+  void closeGaps() {
+    for (Gap gap : catalog.history(table().id()).gaps()) {
+      submit(now(), new Command.CloseGap(gap.id(), gap.versions().getLast().range(), "sent again"))
+          .result(Result.class);
+    }
   }
 
   /** Valid until the next call. */

@@ -2,12 +2,15 @@ package dev.furrow.server.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.features.Status;
 import dev.furrow.features.Values;
 import dev.furrow.testing.KnownBug;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -17,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What befalls a topic, one case at a time, where {@link DatabaseModelTest} does not look. */
@@ -126,6 +130,61 @@ class TopicMishapsTest {
     assertThat(amount(1, node.now())).isEqualTo(isPutBack ? "marked" : "7");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"source", "", "keyed_by_row: true,"})
+  void changesCountThoughALostLogHadHigherOffsetsForTheirRows(String table) {
+    define(table);
+    LongStream.range(0, 20).forEach(_ -> send(1, DAY_AGO, 9000));
+    catchUp();
+    topic.empty();
+    node.pass(Times.MINUTE);
+    catchUp();
+    node.closeGaps();
+    String deletion = row(1, DAY_AGO, 7).replace("}", ",\"__deleted\":true}");
+    List<String> amounts = new ArrayList<>();
+    for (String change : List.of(row(1, DAY_AGO, 7), deletion, row(1, DAY_AGO, 8))) {
+      topic.send("1", change, DAY_AGO);
+      catchUp();
+      amounts.add(amount(1, node.now()));
+    }
+    assertThat(amounts).containsExactly("7", table.equals("source") ? "0" : "null", "8");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"source, false", "source, true", "'', false", "'', true"})
+  void recordsOfUnknownOrderAreMarkedOnlyIfTheyDiffer(String table, boolean inOneWrite) {
+    define(table);
+    for (long borrower : List.of(1, 2, 3)) {
+      topic.send("" + borrower, row(borrower, DAY_AGO, 5), DAY_AGO);
+    }
+    topic.misplace("3", row(3, DAY_AGO, 6), DAY_AGO);
+    if (!inOneWrite) {
+      catchUp();
+      node.flush();
+    }
+    topic.misplace("1", row(1, DAY_AGO, 5), DAY_AGO);
+    topic.misplace("2", row(2, DAY_AGO, 6), DAY_AGO);
+    topic.misplace("3", row(3, DAY_AGO, 6), DAY_AGO);
+    catchUp();
+    assertThat(LongStream.of(1, 2, 3).mapToObj(borrower -> amount(borrower, node.now())))
+        .containsExactly("5", "marked", "marked");
+  }
+
+  @Test
+  void aViewsRecordIsStoredWithoutReadingItsEntitysPast() {
+    defineView("keyed_by_row: true,");
+    int past = 20_000;
+    LongStream.range(0, past).forEach(age -> send(1, DAY_AGO + age, 1));
+    assertThat(node.read(past)).isTrue();
+    node.pass(Times.SECOND);
+    send(1, node.now() - Times.HOUR, 2);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+    assertThat(node.read(1)).isTrue();
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(past * 50L);
+    assertThat(amount(1, node.now())).isEqualTo("2");
+  }
+
   @Test
   void aDiscardedRejectStaysSoWhenItsRecordIsReadAgain() {
     defineSource("");
@@ -177,6 +236,14 @@ class TopicMishapsTest {
     topic.send("1", row(1, DAY_AGO, 9000).replace("amount", "amuont"), node.now());
     catchUp();
     assertThat(amount(1, node.now())).as("sum of a misspelt field").isEqualTo("marked");
+  }
+
+  private void define(String sourceOrViewsKafka) {
+    if (sourceOrViewsKafka.equals("source")) {
+      defineSource("fixed_entity: true,");
+    } else {
+      defineView(sourceOrViewsKafka);
+    }
   }
 
   private void defineSource(String lines) {
