@@ -15,14 +15,13 @@ import dev.furrow.store.bytes.Health;
 import dev.furrow.store.table.Table;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
 /** Finds an entity's events by id alone. No index leads there, so it reads all of their ids. */
@@ -81,12 +80,13 @@ public final class IdFinder {
     return found;
   }
 
-  /** What a companion table has for those ids, in no order. */
-  public List<Note> notes(Table notes, EntityKey entity, Set<RowId> ids) {
-    List<Note> found = new ArrayList<>();
+  /** Visits what a companion table has for those ids, in no order. */
+  public void notes(Table notes, EntityKey entity, Set<RowId> ids, Consumer<Note> visitor) {
     visit(
-        notes, entity, ids, (_, at) -> found.add(NoteFinder.read(at.block().columns(), at.row())));
-    return found;
+        notes,
+        entity,
+        ids,
+        (_, at) -> visitor.accept(NoteFinder.read(at.block().columns(), at.row())));
   }
 
   private void visit(

@@ -16,14 +16,16 @@ import dev.furrow.store.read.MovedRows;
 import dev.furrow.store.read.MovedRows.Move;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +44,11 @@ final class ChangeAppender {
     final Places places;
     final Rivals changes = new Rivals();
 
-    /** For each time that a record has named, the retractions of that time alone. */
-    final Map<Long, Rivals> times = new TreeMap<>();
+    /** Those that its records have named. */
+    final LongSet times = new LongOpenHashSet();
+
+    private final Map<Long, Rivals> retractions = new HashMap<>();
+    private @Nullable Provenance anyRecord;
 
     /** Whether a doubt may have been noted and not ended. */
     boolean mayBeInDoubt;
@@ -51,25 +56,29 @@ final class ChangeAppender {
     /** Its last change that this write has stored. */
     @Nullable Integer lastRow;
 
-    Event(Places places, List<Note> notes) {
+    Event(Places places) {
       this.places = places;
-      notes.stream().sorted(Note.AS_ACCEPTED).forEach(this::add);
-      mayBeInDoubt =
-          notes.stream()
-                  .map(Note::provenance)
-                  .map(one -> List.of(one.topic(), one.partition()))
-                  .distinct()
-                  .count()
-              > 1;
+    }
+
+    /** For every stored record, whether or not it can still have a say. */
+    void recall(Note note) {
+      Provenance record = note.provenance();
+      times.add(note.time());
+      mayBeInDoubt |=
+          anyRecord != null
+              && (anyRecord.topic() != record.topic()
+                  || anyRecord.partition() != record.partition());
+      anyRecord = record;
     }
 
     Rivals retractionsAt(long time) {
-      return times.computeIfAbsent(time, _ -> new Rivals());
+      return retractions.computeIfAbsent(time, _ -> new Rivals());
     }
 
     void add(Note note) {
-      Rivals retractions = retractionsAt(note.time());
-      (note.provenance().kind() == Kind.RETRACTION ? retractions : changes).add(note);
+      times.add(note.time());
+      (note.provenance().kind() == Kind.RETRACTION ? retractionsAt(note.time()) : changes)
+          .add(note);
     }
   }
 
@@ -91,26 +100,41 @@ final class ChangeAppender {
   void stream(boolean isJudged, boolean isReplay) {
     Map<Identity, Event> events = new HashMap<>();
     Map<Identity, List<Note>> known = new HashMap<>();
+    Map<EntityKey, Newcomers> newcomers = Newcomers.byEntity(write);
     idsOf(row -> rows.provenance(row) != null)
         .forEach(
             (entity, ids) -> {
-              Map<RowId, List<Note>> notes = isJudged || isReplay ? changes(entity, ids) : Map.of();
+              Map<RowId, Event> own = new HashMap<>();
               finder
                   .places(table, entity, ids)
-                  .forEach(
-                      (id, places) -> {
-                        List<Note> own = notes.getOrDefault(id, List.of());
-                        known.put(new Identity(entity, id), own);
-                        events.put(new Identity(entity, id), new Event(places, own));
-                      });
+                  .forEach((id, places) -> own.put(id, new Event(places)));
+              own.forEach((id, event) -> events.put(new Identity(entity, id), event));
+              Newcomers fresh = requireNonNull(newcomers.get(entity));
+              Consumer<Note> weigh =
+                  note -> {
+                    requireNonNull(own.get(note.id())).recall(note);
+                    if (!isJudged || fresh.mayYieldTo(note)) {
+                      known
+                          .computeIfAbsent(new Identity(entity, note.id()), _ -> new ArrayList<>())
+                          .add(note);
+                    }
+                  };
+              if (isJudged || isReplay) {
+                finder.notes(table.companion(Companion.CHANGES), entity, ids, weigh);
+              }
             });
+    known.forEach(
+        (identity, notes) ->
+            notes.stream()
+                .sorted(Note.AS_ACCEPTED)
+                .forEach(requireNonNull(events.get(identity))::add));
     for (int row = 0; row < rows.size(); row++) {
       Identity identity = new Identity(rows.entity(row), RowId.of(rows, row));
       Event event = events.get(identity);
       if (rows.provenance(row) instanceof Provenance record) {
         if (isJudged) {
           apply(row, write.noteOf(row, record), requireNonNull(event));
-        } else if (requireNonNull(known.get(identity)).stream()
+        } else if (known.getOrDefault(identity, List.of()).stream()
             .noneMatch(note -> note.covers(record))) {
           replace(row, requireNonNull(event).places);
         }
@@ -148,10 +172,14 @@ final class ChangeAppender {
       event.places.streamed().remove(note.time());
     }
     if (verdict == Verdict.IN_DOUBT || (isChange && againstRetractions == Verdict.IN_DOUBT)) {
-      event.times.keySet().forEach(time -> write.doubt(row, time));
+      event.times.longStream().sorted().forEach(time -> write.doubt(row, time));
       event.mayBeInDoubt = true;
     } else if (isChange && event.mayBeInDoubt && write.has(Companion.DOUBTED)) {
-      event.times.keySet().forEach(time -> write.endNote(Companion.DOUBTED, row, time));
+      event
+          .times
+          .longStream()
+          .sorted()
+          .forEach(time -> write.endNote(Companion.DOUBTED, row, time));
       event.mayBeInDoubt = false;
     }
   }
@@ -214,8 +242,13 @@ final class ChangeAppender {
   }
 
   private Map<RowId, List<Note>> changes(EntityKey entity, Set<RowId> ids) {
-    return finder.notes(table.companion(Companion.CHANGES), entity, ids).stream()
-        .collect(Collectors.groupingBy(Note::id));
+    Map<RowId, List<Note>> byId = new HashMap<>();
+    finder.notes(
+        table.companion(Companion.CHANGES),
+        entity,
+        ids,
+        note -> byId.computeIfAbsent(note.id(), _ -> new ArrayList<>()).add(note));
+    return byId;
   }
 
   private Map<EntityKey, Set<RowId>> idsOf(IntPredicate wanted) {

@@ -1,5 +1,6 @@
 package dev.furrow.store.write;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
@@ -8,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One entity's records in one write to a view, and which of its stored ones can bear on them. */
+/** One entity's records in one write, and which of its stored ones can bear on them. */
 final class Newcomers {
   private final Map<List<Integer>, Note> firstOfPartition = new HashMap<>(2);
   private long firstTime = Times.NEVER;
@@ -20,7 +21,18 @@ final class Newcomers {
   /** How much a deletion takes may depend on every key that the entity has had. */
   private boolean needAllKeys;
 
-  void add(Note note) {
+  static Map<EntityKey, Newcomers> byEntity(NotedWrite write) {
+    Map<EntityKey, Newcomers> all = new HashMap<>();
+    for (int row = 0; row < write.rows.size(); row++) {
+      if (write.rows.provenance(row) instanceof Provenance record) {
+        all.computeIfAbsent(write.rows.entity(row), _ -> new Newcomers())
+            .add(write.noteOf(row, record));
+      }
+    }
+    return all;
+  }
+
+  private void add(Note note) {
     Provenance record = note.provenance();
     firstOfPartition.merge(
         List.of(record.topic(), record.partition()),
@@ -49,14 +61,15 @@ final class Newcomers {
     return areInTurn && !needAllKeys ? firstWrittenAt : Times.BEGINNING;
   }
 
-  /** For a stored record that is dated no later than any of them. */
+  /** In a view, this holds only for a stored record that is dated no later than any of them. */
   boolean mayYieldTo(Note stored) {
     if (stored.acceptedAt() < rivalsAcceptedFrom()) {
       return false;
     }
     for (Note first : firstOfPartition.values()) {
       boolean isEarlier =
-          stored.provenance().sharesPartitionWith(first.provenance())
+          (first.provenance().isPosted()
+                  || stored.provenance().sharesPartitionWith(first.provenance()))
               ? stored.precedes(first)
               : stored.acceptedAt() < firstWrittenAt;
       if (!isEarlier) {

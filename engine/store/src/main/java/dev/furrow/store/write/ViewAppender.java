@@ -180,16 +180,9 @@ final class ViewAppender {
   }
 
   private Map<EntityKey, History> histories() {
-    Map<EntityKey, Newcomers> byEntity = new HashMap<>();
-    for (int row = 0; row < rows.size(); row++) {
-      if (rows.provenance(row) instanceof Provenance record) {
-        byEntity
-            .computeIfAbsent(rows.entity(row), _ -> new Newcomers())
-            .add(write.noteOf(row, record));
-      }
-    }
     Map<EntityKey, History> histories = new HashMap<>();
-    byEntity.forEach((entity, own) -> histories.put(entity, historyOf(entity, own)));
+    Newcomers.byEntity(write)
+        .forEach((entity, own) -> histories.put(entity, historyOf(entity, own)));
     return histories;
   }
 

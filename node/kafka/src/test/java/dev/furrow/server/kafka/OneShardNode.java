@@ -246,6 +246,11 @@ final class OneShardNode implements AutoCloseable {
     return evaluator.read(plan, catalog, store, EntityKey.of(entity), eventTime, asOf, Inputs.NONE);
   }
 
+  void post(String json) {
+    RowBatch rows = new JsonRows(new RowReader(table().schema())).readAll(json.getBytes(UTF_8));
+    write(ShardWrite.streamed(table().id(), rows, List.of())).join();
+  }
+
   /** Publishes a load of JSON Lines. */
   void load(TimeRange range, String json) {
     var begin =

@@ -186,6 +186,17 @@ class TopicMishapsTest {
   }
 
   @Test
+  @KnownBug(failsWith = "posted correction")
+  void aBacklogDoesNotUndoARowThatWasPostedToAView() {
+    defineView("");
+    send(1, DAY_AGO, 9000);
+    node.pass(Times.MINUTE);
+    node.post(row(1, DAY_AGO, 7));
+    catchUp();
+    assertThat(amount(1, node.now())).as("posted correction").isIn("7", "marked");
+  }
+
+  @Test
   void aDiscardedRejectStaysSoWhenItsRecordIsReadAgain() {
     defineSource("");
     topic.send("1", row(1, DAY_AGO, 9000).replace("Z", ""), node.now());
