@@ -29,7 +29,7 @@ from sklearn.ensemble import (
     VotingClassifier,
 )
 from sklearn.impute import SimpleImputer
-from sklearn.linear_model import LinearRegression, LogisticRegression
+from sklearn.linear_model import LinearRegression, LogisticRegression, SGDClassifier
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import (
     Binarizer,
@@ -41,7 +41,7 @@ from sklearn.preprocessing import (
     StandardScaler,
     TargetEncoder,
 )
-from sklearn.svm import LinearSVC
+from sklearn.svm import SVC, LinearSVC
 from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
 from xgboost import XGBClassifier, XGBRegressor
 
@@ -122,6 +122,8 @@ KINDS: dict[str, Callable[[], Any]] = {
     "targets": lambda: encoded(TargetEncoder(), forest()),
     "calibrated pipeline": lambda: sigmoid(filled(StandardScaler(), LogisticRegression())),
     "calibrated margins": lambda: sigmoid(filled(LinearSVC())),
+    "calibrated kernel": lambda: filled(StandardScaler(), sigmoid(SVC())),
+    "calibrated hinge": lambda: filled(StandardScaler(), sigmoid(SGDClassifier(random_state=0))),
     "calibrated forest": lambda: sigmoid(forest()),
     "calibrated gradient": lambda: sigmoid(filled(GradientBoostingClassifier(n_estimators=10))),
     "calibrated xgboost": lambda: sigmoid(make_pipeline(StandardScaler(), xgboost())),
@@ -177,6 +179,36 @@ def test_unseen_rows_get_the_librarys_scores(client: furrow.Client, rows: pd.Dat
     served = client.score_set(pd.DataFrame({"person": rows.index}), model=name, version=1)
 
     np.testing.assert_allclose(served.to_pandas()["score"], own, atol=1e-5 * outcome.max())
+
+
+@pytest.mark.parametrize("scaled", [["age", "late"], ["used", "age"], ["late", "age", "is_new"]], ids=str)
+def test_small_integers_beside_floats_are_scaled_as_the_library_scales_them(
+    client: furrow.Client, scaled: list[str]
+) -> None:
+    chance, count = np.random.default_rng(1), TRAINED + UNSEEN
+    values = pd.DataFrame(
+        {
+            "used": chance.random(count).astype(np.float32),
+            "age": chance.integers(18, 80, count).astype(np.int8),
+            "late": chance.integers(0, 12, count).astype(np.int16),
+            "is_new": chance.random(count) < 0.3,
+        }
+    )
+    bad = chance.random(count) < 0.3 * (values["used"] + (values["age"] % 7 < 3)) + values["late"] / 30
+    name, keys = next(_names), pd.DataFrame({"person": values.index})
+    view = {"name": name, "version": 1, "team": "risk", "entity": "person", "time": "at"}
+    stream = {"feed": "stream", "watermark": "caught_up", "complete_from": "2020-01-01T00:00:00Z"}
+    types = {"used": "double", "age": "long", "late": "long", "is_new": "boolean"}
+    client.apply({"views": [view | stream | {"features": types}]})
+    client.ingest(f"{name}@v1", values.join(keys).assign(at=datetime.now(UTC) - timedelta(days=1)))
+    scaler = make_column_transformer((StandardScaler(), scaled), remainder="passthrough")
+    model = make_pipeline(scaler, xgboost()).fit(values, bad)
+
+    features = {column: f"{name}@v1:{column}" for column in types}
+    client.register(name, model, team="risk", features=features, sample=values)
+
+    served = client.score_set(keys, model=name, version=1).to_pandas()["score"]
+    np.testing.assert_allclose(served, model.predict_proba(values)[:, 1], atol=1e-5)
 
 
 def test_other_arithmetic_in_32_bits_before_a_tree_is_refused(client: furrow.Client) -> None:

@@ -117,6 +117,9 @@ def test_every_shape_stores_the_same(client: furrow.Client, seed: int, name: str
     [
         ({"bill": [{"paid": 1}, {"payed": 2}]}, "row 2 does not name bill.paid"),
         ({"bill": [{"paid": 1}, {"paid": 2}], "mcc": 5}, "right one to shop.mcc"),
+        ({"bill": None, "bill.payed": [None, 2]}, "does not name 'bill.paid'"),
+        ({"bill": None, "bill.old.paid": [None, 2]}, "does not name 'bill.paid'"),
+        ({"bill": None, "bill.payed": [None, 2], "paid": 5}, "right one to bill.paid"),
         ({"bill.paid": 1, "mcc": 5}, "right one to shop.mcc"),
         ({"bill_paid": 1, "paid": 5}, "right one to bill.paid"),
         ({"bill": "{'paid': 1}", "paid": 5}, "right one to bill.paid"),

@@ -3,7 +3,7 @@
 import copy
 import importlib
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -33,7 +33,7 @@ from furrow._precision import (
     truncate_categories,
 )
 from furrow._scalers import scalers
-from furrow._short import as_floats, require_followed, round_columns, short_columns, traced
+from furrow._short import as_floats, require_followed, round_columns, short_columns, traced, widened_integers
 
 _OPSET = OPSETS[""]
 _CLASSIFIER_OUTPUT = {"output": "probabilities", "index": 1}
@@ -47,9 +47,12 @@ class Exported:
     predict: Callable[[pd.DataFrame], Any]
     """The library's own scores, which the cluster's must match."""
     mlflow_run: str | None = None
+    doubles: Sequence[str] = ()
+    """The columns of small integers that the library converts to doubles."""
 
     def checked_on(self, sample: pd.DataFrame) -> tuple[bytes, pd.DataFrame, pd.DataFrame]:
         """The file, and rows with a `prediction` to verify it by: the sample's, and copies with nulls."""
+        sample = sample.astype(dict.fromkeys(self.doubles, float))
         numbers, are_short = as_floats(sample), short_columns(sample)
         given = numbers.assign(prediction=np.ravel(self.predict(_own(sample))).astype(float))
         tried, refused = try_nulls(numbers.sample(frac=1, random_state=0), self.predict)
@@ -104,8 +107,10 @@ def _mlflow(folder: str, sample: pd.DataFrame) -> Exported:
 def _sklearn(model: Any, sample: pd.DataFrame) -> Exported:
     _require_order(getattr(model, "feature_names_in_", None), list(sample.columns))
     require_faithful(model, _steps(model)[-1])
-    marked = traced(model, lambda twin: _estimate(twin, _own(sample.head(1))))
-    return _exported(_graph(marked, len(sample.columns)), lambda rows: _estimate(model, rows))
+    doubles = widened_integers(model, sample.head(1), _estimate)
+    row = _own(sample.head(1).astype(dict.fromkeys(doubles, float)))
+    graph = _graph(traced(model, lambda twin: _estimate(twin, row)), len(sample.columns))
+    return replace(_exported(graph, lambda rows: _estimate(model, rows)), doubles=doubles)
 
 
 def _graph(model: Any, width: int, margins: bool = False) -> Any:
@@ -209,7 +214,9 @@ def _convert(model: Any, width: int, row_type: type, margins: bool = False) -> A
 
     doubles = row_type is np.float64
     for_doubles = scalers() | {TargetEncoder: encode_targets} if doubles else {}
-    options = {"zipmap": False} if hasattr(model, "predict_proba") else {}
+    # skl2onnx would wrap any classifier's scores in maps, bar a LinearSVC's, which lacks the option.
+    has_maps = type(_steps(model)[-1]).__name__ != "LinearSVC" if margins else hasattr(model, "predict_proba")
+    options = {"zipmap": False} if has_maps else {}
     return convert_sklearn(
         by_position(model),
         initial_types=[("X", (DoubleTensorType if doubles else FloatTensorType)([None, width]))],

@@ -63,6 +63,11 @@ def flatten(rows: Table, names: Collection[str], paths: Mapping[str, str], optio
             if found.setdefault(at, inner) is not inner:
                 raise FurrowError("bad_input", f"the table has {'.'.join(at)} twice")
 
+    # Flattening leaves an empty column beside an object's members, if it is null in only some rows.
+    for at in objects & found.keys():
+        if _is_all_null(found[at]) and any(name.startswith(".".join(at) + ".") for name in given):
+            del found[at]
+
     by_name = _by_name(places, found.keys() - objects)
     for name in by_name:
         _require_no_namesake(name, places, by_name, found, objects)

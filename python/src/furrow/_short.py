@@ -70,8 +70,31 @@ def round_columns(graph: Any, are_short: list[bool]) -> None:
     require_opset(graph, _OPSET_WITH_WHERE)
 
 
+def widened_integers(
+    model: Any, sample: pd.DataFrame, run: Callable[[Any, pd.DataFrame], object]
+) -> list[str]:
+    """The small integers that must not become 32-bit floats, as `as_floats` would make them.
+
+    scikit-learn converts them to doubles, unless one transformer gets them together with such floats.
+    """
+
+    def in_doubles(rows: pd.DataFrame) -> list[bool]:
+        marked = traced(model, lambda twin: run(twin, rows))
+        return [getattr(part, _MARK, None) == np.float64 for part in parts(marked)]
+
+    small = [
+        str(name)
+        for name, kind in as_floats(sample).dtypes.items()
+        if kind == np.float32 and sample[name].dtype != kind
+    ]
+    own = in_doubles(sample) if small else []
+    if not any(own):
+        return []
+    return [name for name in small if np.greater(own, in_doubles(sample.astype({name: np.float32}))).any()]
+
+
 def traced(model: Any, run: Callable[[Any], object]) -> Any:
-    """A copy in which each transformer that gave 32-bit floats during `run` is marked as `is_short`."""
+    """A copy in which each transformer is marked with the type that it gave during `run`."""
     from joblib import parallel_config
 
     marked = copy.deepcopy(model)
@@ -89,14 +112,14 @@ def _marking(part: Any, transform: Callable[..., Any]) -> Callable[..., Any]:
     def mark(*arguments: Any, **options: Any) -> Any:
         result = transform(*arguments, **options)
         kind = result.dtype if hasattr(result, "dtype") else np.asarray(result).dtype
-        setattr(part, _MARK, kind == np.float32)
+        setattr(part, _MARK, kind)
         return result
 
     return mark
 
 
 def is_short(transformer: Any) -> bool:
-    return bool(getattr(transformer, _MARK, False))
+    return bool(getattr(transformer, _MARK, None) == np.float32)
 
 
 def require_followed(transformers: Any) -> None:
