@@ -3,12 +3,17 @@ package dev.furrow.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +55,41 @@ class PathsTest {
         .hasMessageContaining("select paid.amount");
     assertThatThrownBy(() -> csv("borrower_id,amount,paid", "7,9,"))
         .hasMessageContaining("select paid.amount");
+  }
+
+  @Test
+  void aDeletionsFlagCountsInTheObjectThatHoldsTheRow() throws IOException {
+    assertThat(isDeletion("after.__deleted", "true")).isTrue();
+    assertThat(isDeletion("after._deleted", "true")).isTrue();
+    assertThat(isDeletion("_deleted", "true")).isTrue();
+    assertThat(isDeletion("after.__deleted", "false")).isFalse();
+  }
+
+  @Test
+  void anyOtherSignOfADeletionIsRefused() {
+    assertThatThrownBy(() -> isDeletion("_deleted,after._deleted", "false,true"))
+        .hasMessageContaining("after._deleted may mark deletions");
+    assertThatThrownBy(() -> isDeletion("op", "d")).hasMessageContaining("op may mark deletions");
+    assertThatThrownBy(() -> csv("who.id,paid.amount,paid.__deleted", "7,9,true"))
+        .hasMessageContaining("paid.__deleted may mark deletions");
+  }
+
+  private boolean isDeletion(String header, String values) throws IOException {
+    TableSchema wrapped =
+        Samples.EVENTS.withPaths(
+            Samples.EVENTS.columns().collect(Collectors.toMap(name -> name, "after."::concat)));
+    String text =
+        "after.borrower_id,after.event_id,after.event_time,%s\n7,1,%s,%s\n"
+            .formatted(header, AT, values);
+    InputFile file =
+        InputFile.list(List.of(Files.writeString(folder.resolve("rows.csv"), text))).getFirst();
+    List<RowBatch> batches = new ArrayList<>();
+    RowBatcher batcher = new RowBatcher(wrapped, 1 << 16, batches::add);
+    try (RowFile rows = RowFile.open(file, new RowReader(wrapped), CsvOptions.DEFAULTS)) {
+      batcher.add(rows.next());
+    }
+    batcher.flush();
+    return batches.getFirst().isRetraction(0);
   }
 
   private String json(String partition, String members) throws IOException {

@@ -1,5 +1,7 @@
 package dev.furrow.core.rows;
 
+import dev.furrow.core.FurrowException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,8 @@ public final class FlatColumns {
   private final Set<String> declared;
   private final Predicate<String> isGiven;
   private final Map<String, String> atPaths = new HashMap<>();
+  private final Map<String, String> flags = new HashMap<>();
+  private final List<String> unreadFlags = new ArrayList<>();
 
   public FlatColumns(TableSchema table, Predicate<String> isGiven) {
     this.isGiven = isGiven;
@@ -37,20 +41,62 @@ public final class FlatColumns {
             }
           });
     }
+    int rowDepth = table.stepsToRow().size();
+    paths.values().stream()
+        .map(TableSchema::stepsOf)
+        .flatMap(steps -> IntStream.range(1, steps.size()).mapToObj(end -> steps.subList(0, end)))
+        .distinct()
+        .forEach(object -> findFlags(object, object.size() <= rowDepth));
+  }
+
+  /** Looks wherever a record may have a sign of a deletion. */
+  private void findFlags(List<String> object, boolean holdsRow) {
+    String inside = String.join(".", object) + ".";
+    for (String flag : List.of(RowReader.DELETED, RowReader.DELETED_UPSTREAM)) {
+      if (isGivenUndeclared(inside + flag)) {
+        boolean isRead = holdsRow && !declared.contains(flag) && !isGiven.test(nameOf(flag));
+        if (isRead) {
+          flags.put(flag, inside + flag);
+        } else {
+          unreadFlags.add(inside + flag);
+        }
+      }
+    }
+    String operation = inside.replaceFirst("after\\.$", "op");
+    if (object.get(object.size() - 1).equals("after")
+        && isGivenUndeclared(operation)
+        && atPaths.values().stream().anyMatch(path -> path.startsWith(inside))) {
+      unreadFlags.add(operation);
+    }
+  }
+
+  private boolean isGivenUndeclared(String name) {
+    return isGiven.test(name) && !declared.contains(name) && !paths.containsValue(name);
   }
 
   /** The name to look for. */
   public String nameOf(String column) {
-    return atPaths.getOrDefault(column, column);
+    return atPaths.getOrDefault(column, flags.getOrDefault(column, column));
+  }
+
+  /** The columns and the flags of deletions that the input has under other names. */
+  public List<String> moved() {
+    return Stream.concat(atPaths.keySet().stream(), flags.keySet().stream()).toList();
   }
 
   /**
    * Refuses input that has a column only under its name, and yet has the records' own shape, in
-   * which that name may mean anything.
+   * which that name may mean anything. Also refuses a sign of deletions that may not be the row's
+   * own.
    *
    * @param isNested whether the input has a column of that name that may hold objects
    */
   public FlatColumns requireNoNamesake(Predicate<String> isNested) {
+    if (!unreadFlags.isEmpty()) {
+      throw FurrowException.badInput(
+          "the column %s may mark deletions, and is not read; drop it, and mark them in a column _deleted"
+              .formatted(unreadFlags.get(0)));
+    }
     List<String> flattened =
         atPaths.keySet().stream().filter(isGiven.negate()).map(this::nameOf).sorted().toList();
     paths.forEach(

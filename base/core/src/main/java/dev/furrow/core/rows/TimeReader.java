@@ -76,6 +76,7 @@ final class TimeReader {
   private final int microsExponent;
   private final boolean countsLocally;
   private final boolean assumesCentury;
+  private final boolean declaresCentury;
 
   /** The width of a format such as yyMMdd, whose times arrive as numbers too; otherwise 0. */
   private final int formatDigits;
@@ -100,11 +101,13 @@ final class TimeReader {
     mayQuoteZone = format != null && format.replace("'T'", "").matches(".*['\\d].*");
     countsLocally = rules.countsLocally();
     assumesCentury = rules.assumesCentury();
+    declaresCentury = rules.declaresCentury();
   }
 
-  /** Whether the time that was read last is no event's, but a count in the wrong unit. */
+  /** Whether the time that was read last is no event's, but in the wrong unit or century. */
   boolean isMistakenEventTime(long micros) {
     return isMistakenInAnyForm(micros)
+        || isCenturyEarly(micros)
         || (Math.abs(micros) < NEAR_1970
             && (last == Form.COUNTED || (last == Form.TYPED && micros % DATE_STEP != 0)));
   }
@@ -120,6 +123,11 @@ final class TimeReader {
     return Math.abs(micros) < NEAR_1970 && micros % Times.SECOND != 0;
   }
 
+  /** The hundred years that were declared for dates of birth run out, and events go on. */
+  boolean isCenturyEarly(long micros) {
+    return micros < 0 && declaresCentury && last == Form.FORMATTED;
+  }
+
   boolean wasSpelt() {
     return last == Form.SPELT || last == Form.FORMATTED;
   }
@@ -129,6 +137,10 @@ final class TimeReader {
   }
 
   String describeMistaken(long micros) {
+    if (isCenturyEarly(micros)) {
+      return "its two-digit year gives %.10s, and may mean a century later; write a later first year into the time format, or spell such a time in RFC 3339"
+          .formatted(Times.format(micros));
+    }
     return describeMistaken(
         micros, last == Form.COUNTED ? "time_unit " + rules.unit() : "it was taken for");
   }

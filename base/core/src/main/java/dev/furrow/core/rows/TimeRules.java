@@ -108,14 +108,16 @@ public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable 
 
   /** The first level whose nodes can read these rules. */
   public Level firstLevel() {
-    boolean declaresCentury =
-        format != null && twoDigitYears(format).anyMatch(year -> year.group(1) != null);
-    return declaresCentury || !Objects.equals(unit, bareUnit()) ? Level.V0_5 : Level.V0_2;
+    return declaresCentury() || !Objects.equals(unit, bareUnit()) ? Level.V0_5 : Level.V0_2;
   }
 
   /** Whether a time in the format looks like a number. */
   public boolean spellsNumbers() {
     return format != null && formatter(format).format(SAMPLE).matches("\\d+(\\.\\d*)?");
+  }
+
+  boolean declaresCentury() {
+    return format != null && twoDigitYears(format).anyMatch(year -> year.group(1) != null);
   }
 
   boolean assumesCentury() {

@@ -67,7 +67,7 @@ public final class FeastPush implements RouteGroup {
         new FlatColumns(table, df::containsKey)
             .requireNoNamesake(
                 name -> df.getOrDefault(name, List.of()).stream().anyMatch(JsonNode::isObject));
-    List<String> moved = table.columns().filter(name -> !flat.nameOf(name).equals(name)).toList();
+    List<String> moved = flat.moved();
     Map<String, List<JsonNode>> columns = new LinkedHashMap<>(df);
     moved.forEach(name -> columns.remove(flat.nameOf(name)));
     moved.forEach(name -> columns.put(name, df.get(flat.nameOf(name))));
