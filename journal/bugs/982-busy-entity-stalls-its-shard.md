@@ -8,6 +8,6 @@
 
 **Fix.** A stored record has no say if it is dated no later than the new ones and known to precede them. `Newcomers` leaves those out, and files that were complete before the new records were written are not read.
 
-**Tests.** `TopicMishapsTest.aViewsRecordIsStoredWithoutReadingItsEntitysPast` counts allocated bytes. The source's case was checked only on a real node.
+**Tests.** `TopicMishapsTest.aViewsRecordIsStoredWithoutReadingItsEntitysPast` counts allocated bytes. A source's case is an expected failure there.
 
-**Limit.** A write still visits its entity's deletions, and its notes from the record's own event time on. In a source it visits all of the row's.
+**Limit.** A write still visits its entity's deletions, and its notes from the record's own event time on. In a source it visits all of the row's: at 432,000, other writes took 0.1 s in the median, down from 6 s, but once 7 s. Release 0.4.0 took 0.02 s.

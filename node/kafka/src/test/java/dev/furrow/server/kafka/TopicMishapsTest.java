@@ -173,6 +173,17 @@ class TopicMishapsTest {
   @Test
   void aViewsRecordIsStoredWithoutReadingItsEntitysPast() {
     defineView("keyed_by_row: true,");
+    assertThePastIsNotRead();
+  }
+
+  @Test
+  @KnownBug(failsWith = "bytes for one record")
+  void soIsAChangeOfASourcesRow() {
+    defineSource("fixed_entity: true,");
+    assertThePastIsNotRead();
+  }
+
+  private void assertThePastIsNotRead() {
     int past = 20_000;
     LongStream.range(0, past).forEach(age -> send(1, DAY_AGO + age, 1));
     assertThat(node.read(past)).isTrue();
@@ -181,7 +192,9 @@ class TopicMishapsTest {
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long before = threads.getCurrentThreadAllocatedBytes();
     assertThat(node.read(1)).isTrue();
-    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(past * 50L);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+        .as("bytes for one record")
+        .isLessThan(past * 50L);
     assertThat(amount(1, node.now())).isEqualTo("2");
   }
 
