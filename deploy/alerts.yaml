@@ -4,11 +4,18 @@ groups:
     rules:
       - alert: FurrowScoringRefused
         expr: |
-          sum(rate(furrow_http_requests_seconds_count{route="/v1/models/{name}/score", status=~"429|5.."}[2m]))
-            / sum(rate(furrow_http_requests_seconds_count{route="/v1/models/{name}/score"}[2m])) > 0.001
+          sum(rate(furrow_http_requests_seconds_count{route=~"/v1/models/.name./score|/v2/models/.*/infer|/get-online-features", status=~"429|5.."}[2m]))
+            / sum(rate(furrow_http_requests_seconds_count{route=~"/v1/models/.name./score|/v2/models/.*/infer|/get-online-features"}[2m])) > 0.001
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Over 0.1% of scoring requests are refused"}
+      - alert: FurrowModelsRefusing
+        expr: |
+          sum by (route) (rate(furrow_http_requests_seconds_count{route=~"/v1/models/.name./score|/v2/models/.*/infer|/get-online-features", status=~"409|410"}[2m]))
+            / sum by (route) (rate(furrow_http_requests_seconds_count{route=~"/v1/models/.name./score|/v2/models/.*/infer|/get-online-features"}[2m])) > 0.05
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Over 5% of calls of {{ $labels.route }} get 409 or 410; see furrow decisions"}
       - alert: FurrowScoringSlow
         expr: |
           sum(rate(furrow_http_requests_seconds_bucket{route="/v1/models/{name}/score", le="0.015"}[5m]))
@@ -26,9 +33,17 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.table }} lacks rows, so models that depend on them refuse; see furrow gaps"}
       - alert: FurrowRecordsQuarantined
-        expr: sum by (table) (increase(furrow_ingest_rejects_total[10m])) > 0
+        # A counter appears with its first rejects, which are then no increase.
+        expr: |
+          sum by (table) (increase(furrow_ingest_rejects_total[10m])) > 0
+            or sum by (table) (furrow_ingest_rejects_total unless furrow_ingest_rejects_total offset 10m) > 0
         labels: {severity: ticket}
         annotations: {summary: "Bad records of {{ $labels.table }} were quarantined; see furrow rejects"}
+      - alert: FurrowUnreachable
+        expr: absent(furrow_registry_leader)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No node can be scraped"}
       - alert: FurrowRegistryDown
         expr: max(furrow_registry_leader) == 0
         for: 15s
