@@ -68,7 +68,7 @@ spec:
             - -c
             - |
               : "${ZONE:?the pod has no label topology.kubernetes.io/zone; see docs/guides/install.md}"
-              umask 077 && mkdir -p /var/lib/furrow/identity && cp -L /secret/* /var/lib/furrow/identity
+              umask 077 && cp -L /secret/* /var/lib/furrow/identity
           env:
             # Kubernetes 1.35 and later copy this label from the machine to the pod.
             - &zone
@@ -81,7 +81,7 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: identity, mountPath: /secret, readOnly: true}
-            - {name: data, mountPath: /var/lib/furrow}
+            - {name: kept-identity, mountPath: /var/lib/furrow/identity}
       containers:
         - name: node
           image: furrow:0.5.0
@@ -116,6 +116,7 @@ spec:
           securityContext: *confined
           volumeMounts:
             - {name: data, mountPath: /var/lib/furrow}
+            - {name: kept-identity, mountPath: /var/lib/furrow/identity}
             - {name: tmp, mountPath: /tmp}
       volumes:
         - name: identity
@@ -129,3 +130,10 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 500Gi}
+    # It shows a data volume to be old or lost, so keep it out of snapshots.
+    - metadata:
+        name: kept-identity
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 1Gi}

@@ -3,7 +3,6 @@ package dev.furrow.acceptance.manual;
 import static dev.furrow.acceptance.manual.Page.CHECKOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.furrow.testing.KnownBug;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,14 +67,12 @@ class ManualTest {
   }
 
   @Test
-  @KnownBug(failsWith = "--dir")
   void theFraudExampleGivesItsClusterAFolder() {
     assertThat(Page.at(CHECKOUT.resolve("examples/card-fraud/README.md")).text())
         .contains("furrow cluster start --dir ");
   }
 
   @Test
-  @KnownBug(failsWith = "the identity's volume")
   void theManifestKeepsTheIdentityOnALastingVolumeOfItsOwn() {
     JsonNode set =
         new YAMLMapper()
