@@ -8,7 +8,6 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.Futures;
 import dev.furrow.registry.Command;
-import dev.furrow.testing.KnownBug;
 import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.wire.Messages;
 import java.nio.file.Files;
@@ -166,7 +165,6 @@ class MembershipTest {
   }
 
   @Test
-  @KnownBug(failsWith = "founds unrecorded")
   void aFounderThatCannotRecordItFoundsNothing() throws Exception {
     try (var cluster = new TestCluster(root, 1)) {
       // Permissions would not stop root.

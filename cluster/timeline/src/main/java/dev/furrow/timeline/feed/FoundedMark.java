@@ -36,14 +36,30 @@ public final class FoundedMark {
     }
   }
 
+  /** Tries it out with the name of a cluster that does not exist. */
+  boolean canBeSet() {
+    try {
+      if (!isSet()) {
+        write(new UUID(0, 0));
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private void write(UUID founded) throws IOException {
+    Files.writeString(
+        file, "This identity has founded the cluster %s, and can't again.\n".formatted(founded));
+  }
+
   void set() {
     if (tried) {
       return;
     }
     tried = true;
     try {
-      Files.writeString(
-          file, "This identity has founded the cluster %s, and can't again.\n".formatted(cluster));
+      write(cluster);
     } catch (IOException e) {
       LOG.warn(
           "Can't write {}. Without it, founders that all lose their disks would start an empty"

@@ -153,6 +153,11 @@ public final class Memory {
     return !entry().equals(Bookmark.NONE) || foundedMark.isSet();
   }
 
+  /** Whether a founding would be remembered after the loss of the data folder. */
+  public boolean canRecordFounding() {
+    return foundedMark.canBeSet();
+  }
+
   public boolean hangs() {
     return writingSince instanceof Long since && System.nanoTime() - since > HANGS_AFTER_NANOS;
   }

@@ -253,6 +253,14 @@ public final class Member implements AutoCloseable {
     }
     Map<String, DiskReport> reports = inquiries.ask(foundingMembers, null);
     Seat seat = Founding.seatFor(self(), foundingMembers, reports, RandomIds::next);
+    if (seat != null
+        && self().node().equals(foundingMembers.getFirst())
+        && !node.memory().canRecordFounding()) {
+      complain(
+          "Can't write the file `founded` into the identity folder, so a lost disk would found this"
+              + " cluster again. It waits until that folder is writable");
+      return STEP;
+    }
     if (seat != null) {
       LOG.info("Taking a founder's seat in the registry, among {}", seat.firstVoters());
       disk.take(seat);
