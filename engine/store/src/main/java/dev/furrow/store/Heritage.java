@@ -9,14 +9,21 @@ import java.util.function.LongSupplier;
  * verdict.
  *
  * @param sharedThrough the position of that entry, or Long.MAX_VALUE while the parent takes writes
+ * @param givenUpThrough the position up to which an ancestor left its counts to a lower half
  */
-public record Heritage(HashRange hashes, Birth birth, LongSupplier sharedThrough) {
+public record Heritage(
+    HashRange hashes, Birth birth, LongSupplier sharedThrough, long givenUpThrough) {
+  public static final long NOTHING_GIVEN_UP = -1;
   public static final Heritage NONE = ofFounder(HashRange.ALL);
 
   public enum Birth {
     FOUNDER,
     LOWER_HALF,
     UPPER_HALF
+  }
+
+  public Heritage(HashRange hashes, Birth birth, LongSupplier sharedThrough) {
+    this(hashes, birth, sharedThrough, NOTHING_GIVEN_UP);
   }
 
   public static Heritage ofFounder(HashRange hashes) {
@@ -33,6 +40,6 @@ public record Heritage(HashRange hashes, Birth birth, LongSupplier sharedThrough
 
   /** Only the lower half goes on with the parent's counts of rows. */
   public boolean countsAt(long position) {
-    return birth != Birth.UPPER_HALF || position > sharedThrough.getAsLong();
+    return position > (birth == Birth.UPPER_HALF ? sharedThrough.getAsLong() : givenUpThrough);
   }
 }

@@ -123,7 +123,18 @@ final class StoreFolder implements CopyStore {
             () ->
                 node.peers().hasSplit(parent)
                     ? node.peers().placement(parent).closingPosition()
-                    : Long.MAX_VALUE);
+                    : Long.MAX_VALUE,
+            givenUpBy(parent, map));
+  }
+
+  private long givenUpBy(int ancestor, ShardMap map) {
+    int parent = map.parentOf(ancestor);
+    if (parent == ShardMap.NO_PARENT) {
+      return Heritage.NOTHING_GIVEN_UP;
+    }
+    return ancestor == map.childrenOf(parent).getFirst()
+        ? givenUpBy(parent, map)
+        : node.peers().placement(parent).closingPosition();
   }
 
   @Nullable ShardStore readable() {

@@ -723,7 +723,6 @@ class ShardHostTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the hidden rows")
   void grandchildrenThatReplayTheirAncestorsLogCountEachHiddenRowOnce() throws IOException {
     cluster.found(1, 3, "a", "b", "c");
     RowBatch rows = nextRows(100);
