@@ -170,6 +170,14 @@ final class ViewChanges {
       ttl = old.ttl();
     }
     Table table = tables.define(declared, edits);
+    // An upgrade may have changed the table and not its view, which is no change by this file.
+    if (deliberation.since(Level.V0_5)
+        && before != null
+        && edits.isEmpty()
+        && before.definition().team().equals(declared.team())
+        && table.equals(deliberation.catalog.findTable(table.name()))) {
+      return before;
+    }
     StoredView definition =
         new StoredView(
             declared.id(), declared.team(), table.schema(), ttl, table.stream(), table.maxLag());

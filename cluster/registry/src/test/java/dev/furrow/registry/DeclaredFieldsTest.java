@@ -18,7 +18,6 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
-import dev.furrow.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -201,7 +200,6 @@ class DeclaredFieldsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the same file's changes")
   void aViewsFileFromBeforeTheUpgradeChangesNothing() {
     Command.Apply file =
         applying(
