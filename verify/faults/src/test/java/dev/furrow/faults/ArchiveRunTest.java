@@ -6,7 +6,6 @@ import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.History;
 import dev.furrow.faults.nemesis.FaultKind;
 import dev.furrow.faults.workload.Intensity;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveRunTest {
   @Test
-  @KnownBug(failsWith = "the restores")
   void aRunThatNeverTookItsArchiveAwayStillRestoresFromIt(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
     Path file = dir.resolve("history.jsonl");

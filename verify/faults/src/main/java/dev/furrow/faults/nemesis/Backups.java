@@ -63,6 +63,10 @@ public final class Backups {
     return archived;
   }
 
+  boolean hasArchived() {
+    return archived != 0;
+  }
+
   boolean haveAllFailed() {
     return attempts > 0 && newest == null;
   }

@@ -120,11 +120,21 @@ public final class Nemesis {
     }
     if (kinds.contains(FaultKind.ARCHIVE_AWAY)) {
       await("old runs to be in the archive, and sound", health::hasSoundArchive);
+      if (!backups.hasArchived()) {
+        awaitRestorePoint();
+      }
     }
     // Else a cluster that failed every backup would pass, and nothing would be restored.
     if (backups.haveAllFailed() && !backups.take(() -> {}, this::incident)) {
       incident("no backup ever finished, not even after the last fault");
     }
+  }
+
+  private void awaitRestorePoint() {
+    long now = Times.wallClock();
+    await(
+        "a new restore point",
+        () -> Health.isKnown(() -> backups.noteArchived(health.restorePoint()) > now));
   }
 
   private boolean strike(FaultKind kind) throws IOException {
@@ -287,10 +297,7 @@ public final class Nemesis {
       }
       case ARCHIVE_AWAY -> {
         backups.withoutArchive(() -> outage(victim, 1000, 6000));
-        long back = Times.wallClock();
-        await(
-            "a new restore point",
-            () -> Health.isKnown(() -> backups.noteArchived(health.restorePoint()) > back));
+        awaitRestorePoint();
       }
       case BACKUP -> {
         boolean kill = random.nextBoolean();
