@@ -139,6 +139,13 @@ public record Assessment(
         .thenApply(this::with);
   }
 
+  /** The same, but no part of a live score may take long. */
+  CompletableFuture<Assessment> gatheredInTime(Gatherer gatherer, Ticket ticket) {
+    return question.request().isReplay()
+        ? gathered(gatherer, ticket)
+        : gatherer.gatherInTime(model.plan(), ask(), ticket).thenApply(this::with);
+  }
+
   private Gatherer.Ask ask() {
     return new Gatherer.Ask(question.request().entity(), question.request().entities(), asOf, asOf);
   }

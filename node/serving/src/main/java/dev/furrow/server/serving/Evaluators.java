@@ -143,9 +143,7 @@ public final class Evaluators {
     }
     Supplier<Object> subject = () -> subjectOf(assessment);
     Supplier<Object> ifLive = assessment.question().request().isReplay() ? null : subject;
-    if (ifLive != null
-        && heavyScores.isRefused(subject)
-        && !HeavyScores.isPatient(ticket, System.nanoTime())) {
+    if (provedTooHeavy(ifLive, ticket)) {
       return Futures.refusal(HeavyScores.refusal());
     }
     if (assessment.model().threads() instanceof FairPool own) {
@@ -281,7 +279,26 @@ public final class Evaluators {
   /** Runs work on this thread, and over again elsewhere if it would wait or take long. */
   <T> CompletableFuture<T> hereIfQuick(
       Ticket ticket, Consumer<Evaluator> listsNeeds, Function<Evaluator, T> work) {
-    return new OnLoop<>(work, ticket, null).start(listsNeeds);
+    return hereIfQuick(ticket, listsNeeds, work, null);
+  }
+
+  /**
+   * @param liveScore if the work is part of one, what it is about
+   */
+  <T> CompletableFuture<T> hereIfQuick(
+      Ticket ticket,
+      Consumer<Evaluator> listsNeeds,
+      Function<Evaluator, T> work,
+      @Nullable Supplier<Object> liveScore) {
+    return provedTooHeavy(liveScore, ticket)
+        ? Futures.refusal(HeavyScores.refusal())
+        : new OnLoop<>(work, ticket, liveScore).start(listsNeeds);
+  }
+
+  private boolean provedTooHeavy(@Nullable Supplier<Object> liveScore, Ticket ticket) {
+    return liveScore != null
+        && heavyScores.isRefused(liveScore)
+        && !HeavyScores.isPatient(ticket, System.nanoTime());
   }
 
   /** Runs work that a user waits for, and over again elsewhere if it turns out long or heavy. */

@@ -4,6 +4,7 @@ import dev.furrow.core.CompositeKey;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.ShardMap;
 import dev.furrow.features.Gathered;
 import dev.furrow.features.Plan;
@@ -102,9 +103,19 @@ public final class Gatherer {
    * talks to peers, where its future may complete.
    */
   public CompletableFuture<Others> gather(Plan plan, Ask ask, boolean isReplay, Ticket ticket) {
-    Order order = new Order(isReplay ? Kind.REPLAY : Kind.LIVE, ask.asOf());
+    return gather(plan, ask, isReplay ? Kind.REPLAY : Kind.LIVE, ticket);
+  }
+
+  private CompletableFuture<Others> gather(Plan plan, Ask ask, Kind kind, Ticket ticket) {
+    Order order = new Order(kind, ask.asOf());
     return Futures.attempt(() -> gatherAll(plan, List.of(ask), order, ticket, true))
         .thenApply(List::getFirst);
+  }
+
+  /** The same for a live score that a caller waits for. */
+  CompletableFuture<Others> gatherInTime(Plan plan, Ask ask, Ticket ticket) {
+    boolean allKnowIt = timeline.catalog().cluster().level().isAtLeast(Level.V0_5);
+    return gather(plan, ask, allKnowIt ? Kind.SCORE : Kind.LIVE, ticket);
   }
 
   /** The same for a replay, from a thread that has no evaluator of its own. */

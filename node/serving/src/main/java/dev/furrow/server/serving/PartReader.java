@@ -29,6 +29,8 @@ final class PartReader {
   /** Which evaluation and which lag a caller wants. */
   enum Kind {
     LIVE,
+    /** Live, and within the limit of {@link HeavyScores}. From level 5. */
+    SCORE,
     REPLAY,
     /** A replay of many keys, which nobody waits for. */
     SCORE_SET,
@@ -100,7 +102,8 @@ final class PartReader {
         && shards.local(shard) instanceof ShardStore store
         && store.readableAt() >= order.instant()
         && plans.getIfPresent(part.spec()) instanceof FedPlan compiled) {
-      return evaluateHere(compiled, store, order, lookups.getFirst(), ticket).thenApply(List::of);
+      return evaluateHere(part.spec(), compiled, store, order, lookups.getFirst(), ticket)
+          .thenApply(List::of);
     }
     Bytes.Writer out = new Bytes.Writer(part.spec().length() + 128).string(part.spec());
     out.string(order.kind().name()).int64(order.instant()).varint(order.bytesPerValue());
@@ -113,14 +116,15 @@ final class PartReader {
   }
 
   private CompletableFuture<Answer> evaluateHere(
-      FedPlan part, ShardStore store, Order order, Lookup lookup, Ticket ticket) {
+      String spec, FedPlan part, ShardStore store, Order order, Lookup lookup, Ticket ticket) {
     Catalog catalog = timeline.catalog();
     return evaluators.hereIfQuick(
         ticket,
         evaluator ->
             evaluator.prefetch(
                 part.plan(), catalog, store, lookup.key(), lookup.eventTime(), lookup.asOf()),
-        evaluator -> evaluate(evaluator, catalog, part, store, order, lookup));
+        evaluator -> evaluate(evaluator, catalog, part, store, order, lookup),
+        order.kind() == Kind.SCORE ? () -> List.of(spec, lookup.key()) : null);
   }
 
   private static List<Answer> decode(byte[] body) {
@@ -151,7 +155,7 @@ final class PartReader {
             ? CompletableFuture.completedFuture(known)
             : workers.interactive().run(ticket, call::compiled);
     return part.thenComposeAsync(
-            compiled -> evaluateHere(compiled, store, call.order, lookup, ticket),
+            compiled -> evaluateHere(call.spec, compiled, store, call.order, lookup, ticket),
             evaluators.threadsForForwarded(ticket))
         .thenApply(answer -> call.write(answer).toArray());
   }
@@ -259,7 +263,7 @@ final class PartReader {
                 part.plan(), catalog, store, key, lookup.eventTime(), asOf, Inputs.NONE);
     Feeds.Lag lag =
         switch (order.kind()) {
-          case LIVE -> part.feeds().lag(catalog, store, key, asOf);
+          case LIVE, SCORE -> part.feeds().lag(catalog, store, key, asOf);
           case REPLAY, SCORE_SET -> part.feeds().replayedLag(catalog, store, key, asOf);
           case TRAINING ->
               part.feeds().ofTrainingRow(evaluator, catalog, store, key, asOf, order.instant());

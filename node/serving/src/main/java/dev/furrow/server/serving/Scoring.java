@@ -289,7 +289,9 @@ public final class Scoring implements RouteGroup {
     ShardStore store = assessment.store();
     return isCaughtUp || assessment.asOf() >= timeline.time()
         ? evaluators.after(
-            assessment.gathered(gatherer, ticket), ticket, whole -> assess(whole, holder, ticket))
+            assessment.gatheredInTime(gatherer, ticket),
+            ticket,
+            whole -> assess(whole, holder, ticket))
         : evaluators.after(
             gatherer.caughtUp(question.request().entity(), store),
             ticket,
