@@ -147,6 +147,10 @@ async function newestRows(query) {
  * @returns {Promise<Child>}
  */
 async function historyOf(query, show) {
+  const parts = query.entity_type?.split("|") ?? [];
+  if (query.entity.split("|").length < parts.length) {
+    return notice("warn", `This takes a key of each of ${parts.join(" and ")}, joined by |.`);
+  }
   const { rows, truncated, withheld, erased_at, retained_from, as_of, since } =
     await newestRows(query);
   const earlier = () => show({ ...query, as_of, to: since });

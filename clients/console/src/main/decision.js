@@ -26,16 +26,16 @@ import { pairs, rowTable } from "./rows.js";
 
 /** @param {Visit} visit */
 export async function decisionPage({ path: [id = ""] }) {
-  /** @type {Explanation | {decision: Decision}} */
+  /** @type {(Explanation | {decision: Decision}) & {entity_type?: string}} */
   const answer = await get(url`/v1/decisions/${id}`, { exact: true });
-  const { decision } = answer;
+  const { decision, entity_type } = answer;
   // The title goes into the browser's history, so it does not name the borrower.
   const top = heading(
     "Decision",
-    ["For borrower ", h("strong", {}, decision.entity), " · ", code(decision.id)],
+    [`For ${entity_type ?? "key"} `, h("strong", {}, decision.entity), " · ", code(decision.id)],
     readAt(),
     outcomeBadge(decision),
-    borrowerLink(decision.entity, "Borrower's history"),
+    borrowerLink(decision.entity, "History of this key", entity_type),
   );
   if (!("features" in answer)) {
     return [
@@ -47,7 +47,7 @@ export async function decisionPage({ path: [id = ""] }) {
   return [
     top,
     decision.unknown_entity &&
-      notice("warn", "No table had a row of this borrower, so the model saw nothing about them."),
+      notice("warn", "No table had a row of this key, so the model saw nothing about it."),
     answer.not_replayed &&
       notice("warn", `The score could not be replayed: ${answer.not_replayed}`),
     figures([

@@ -38,7 +38,7 @@ export const outcomeBadge = ({ outcome }) => badge(OUTCOMES[outcome] ?? "plain",
 export const entityTypeFilter = (tables, chosen) =>
   filter(
     "Whichever has the key",
-    tables.map(({ schema }) => schema.entity_column),
+    tables.flatMap(({ schema }) => [schema.entity_column, ...schema.entity_column.split("|")]),
     chosen,
   );
 

@@ -32,6 +32,7 @@ export function distributionCard(ref) {
 
 /** @param {Distribution} distribution */
 function week({ days, chart }) {
+  const first = days.find((day) => day.psi !== undefined);
   return [
     chart && h("div", { class: "charts" }, [chart, driftChart(days)].map(chartFigure)),
     table(
@@ -46,7 +47,10 @@ function week({ days, chart }) {
         ["Null", (day) => percent(day.null_share), "number"],
         ["Degraded", (day) => percent(day.degraded_share), "number"],
         ["PSI", (day) => day.psi !== undefined && measure(day.psi), "number"],
-        ["Drift", (day) => day.psi !== undefined && shift(day.psi)],
+        [
+          "Drift",
+          (day) => (day === first ? muted("Baseline") : day.psi !== undefined && shift(day.psi)),
+        ],
       ],
       "",
     ),

@@ -5,15 +5,16 @@ import { h } from "./dom.js";
 import { measure, plural, words } from "./format.js";
 import { badge, card, code, muted, note, notice, table, time } from "./parts.js";
 
-/** @import { Chart, Check, GateResult, Model, Move, Verdict } from "./types.js" */
-/** @typedef {{check: Check, name: string, result: GateResult | undefined}} Line */
+/** @import { Chart, Check, GateResult, Model, Move, Policy, Verdict } from "./types.js" */
+/** @typedef {{check: Check, name: string, policy: string | undefined, result: GateResult | undefined}} Line */
 
 /**
  * @param {Model} model
  * @param {number} version
  * @param {Verdict} verdict
+ * @param {Policy[]} policies
  */
-export function gateReport(model, version, verdict) {
+export function gateReport(model, version, verdict, policies) {
   const title = `Gate report for v${version}`;
   if (!model.gate) {
     return card(
@@ -22,7 +23,7 @@ export function gateReport(model, version, verdict) {
       note("This model has no gate, so it can't be promoted. Define one with furrow apply."),
     );
   }
-  const lines = linesOf(model, version);
+  const lines = [undefined, ...policies].flatMap((policy) => linesOf(model, version, policy));
   const serving =
     Object.values(model.aliases).includes(version) ||
     Object.values(model.canaries ?? {}).some((canary) => canary.version === version);
@@ -47,8 +48,9 @@ export function gateReport(model, version, verdict) {
       table(lines, [
         [
           "Check, as it is today",
-          ({ name, check }) => [
+          ({ name, check, policy }) => [
             code(name),
+            policy && muted(` of policy ${policy}`),
             h(
               "div",
               { class: "muted" },
@@ -59,9 +61,9 @@ export function gateReport(model, version, verdict) {
         ["Result", (line) => standing(line, verdict)],
         [
           "Evidence",
-          ({ check, result }) =>
+          ({ check, policy, result }) =>
             check.kind === "forbidden"
-              ? forbiddenIn(verdict).map((why) => h("div", {}, why))
+              ? forbiddenIn(verdict, policy).map((why) => h("div", {}, why))
               : result && evidence(result),
           "wide",
         ],
@@ -75,20 +77,22 @@ export function gateReport(model, version, verdict) {
  * Each of today's checks, with its newest result.
  * @param {Model} model
  * @param {number} version
+ * @param {Policy} [floor] whose checks, in place of the gate's
  * @returns {Line[]}
  */
-function linesOf({ gate, results }, version) {
-  return (gate?.definition.checks ?? []).map((check) => {
+function linesOf({ gate, results }, version, floor) {
+  const policy = floor?.definition.name;
+  return ((floor ?? gate)?.definition.checks ?? []).map((check) => {
     const name = check.metric ?? check.name ?? check.kind;
     const result = results.findLast(
-      (each) => each.version === version && each.check === name && !each.policy,
+      (each) => each.version === version && each.check === name && each.policy === policy,
     );
-    return { check, name, result };
+    return { check, name, policy, result };
   });
 }
 
 /**
- * The results that the report leaves out: replaced ones, a twin's, a policy's, and those of checks that are gone.
+ * A policy's results, and those that the report leaves out: replaced ones, a twin's, and those of checks that are gone.
  * @param {Model} model
  * @param {number} version
  * @param {Verdict} verdict
@@ -158,9 +162,11 @@ export function limits(check) {
  * @param {Line} line
  * @param {Verdict} verdict
  */
-function standing({ check, name, result }, verdict) {
+function standing({ check, name, policy, result }, verdict) {
   if (check.kind === "forbidden") {
-    return forbiddenIn(verdict).length > 0 ? badge("bad", "failed") : badge("good", "passed");
+    return forbiddenIn(verdict, policy).length > 0
+      ? badge("bad", "failed")
+      : badge("good", "passed");
   }
   if (!result) {
     return badge("plain", "no result");
@@ -168,16 +174,22 @@ function standing({ check, name, result }, verdict) {
   if (!result.passed) {
     return badge("bad", "failed");
   }
-  const counts = verdict.passed.some((passed) => passed.check === name && !passed.policy);
+  const counts = verdict.passed.some((passed) => passed.check === name && passed.policy === policy);
   return counts ? badge("good", "passed") : badge("warn", "no longer counts");
 }
 
 /**
  * `forbidden` has no results: it is judged each time, and shows only in its objections.
  * @param {Verdict} verdict
+ * @param {string | undefined} policy
  */
-const forbiddenIn = ({ objections }) =>
-  objections.filter((why) => /^(feature .* forbidden to this model|the gate forbids )/.test(why));
+function forbiddenIn({ objections }, policy) {
+  const prefix = policy ? `policy ${policy}: ` : "";
+  return objections
+    .filter((why) => why.startsWith(prefix))
+    .map((why) => why.slice(prefix.length))
+    .filter((why) => /^(feature .* forbidden to this model|the gate forbids )/.test(why));
+}
 
 /** @param {GateResult} result */
 function evidence(result) {

@@ -17,17 +17,28 @@ import {
 } from "./rollback.js";
 
 /** @import { Child } from "./dom.js" */
-/** @import { Model, ModelSummary, ModelVersion, Monitor, Move, Readiness, Status, Verdict, Visit } from "./types.js" */
+/** @import { Catalog, Model, ModelSummary, ModelVersion, Monitor, Move, Readiness, Status, Verdict, Visit } from "./types.js" */
 
 /** @param {Visit} visit */
 export async function modelsPage({ live }) {
   async function load() {
-    /** @type {[{models: ModelSummary[]}, Status]} */
-    const [{ models }, { rollbacks }] = await Promise.all([
+    /** @type {[{models: ModelSummary[]}, Status, {monitors: Monitor[]}]} */
+    const [{ models }, { rollbacks }, { monitors }] = await Promise.all([
       live.get("/v1/models"),
       live.get("/v1/status"),
+      live.get("/v1/monitors"),
     ]);
-    return { models, rollbacks };
+    const failing = monitors.filter(({ status }) => status === "failing").map(({ model }) => model);
+    const withdrawn = (await Promise.all(models.map(nameIfWithdrawn))).flat();
+    return { models, rollbacks, failing, withdrawn };
+  }
+  /** @param {ModelSummary} model */
+  async function nameIfWithdrawn({ name, aliases }) {
+    /** @type {{moves: Move[]}} */
+    const { moves } = aliases.champion
+      ? { moves: [] }
+      : await live.get(url`/v1/models/${name}/history`);
+    return moves.some(({ alias }) => alias === "champion") ? [name] : [];
   }
   return [
     heading("Models", "What is serving, and whether it could be rolled back right now."),
@@ -35,8 +46,8 @@ export async function modelsPage({ live }) {
   ];
 }
 
-/** @param {{models: ModelSummary[], rollbacks: Readiness[]}} registry */
-function registryCard({ models, rollbacks }) {
+/** @param {{models: ModelSummary[], rollbacks: Readiness[], failing: string[], withdrawn: string[]}} registry */
+function registryCard({ models, rollbacks, failing, withdrawn }) {
   /** @param {ModelSummary} model */
   const aliasesOf = (model) => rollbacks.filter((readiness) => readiness.model === model.name);
   return card(
@@ -50,7 +61,7 @@ function registryCard({ models, rollbacks }) {
         ["Versions", ({ versions }) => versions, "number"],
         [
           "Serving",
-          (model) =>
+          (model) => [
             aliasesOf(model).map((held) =>
               h(
                 "div",
@@ -60,6 +71,9 @@ function registryCard({ models, rollbacks }) {
                 refusingBadge(held),
               ),
             ),
+            withdrawn.includes(model.name) && badge("bad", "champion withdrawn"),
+            failing.includes(model.name) && badge("bad", "monitor failing"),
+          ],
         ],
         [
           "Rollback",
@@ -107,11 +121,13 @@ export async function modelPage({ path: [name = "", chosen], actor, state, live 
   async function loadVersion() {
     const { model, moves } = await loadAliases();
     const version = versionOf(model, chosen);
+    /** @type {Catalog} */
+    const { policies = [] } = await live.get("/v1/catalog");
     /** @type {Verdict} */
     const verdict = await live.get(
       url`/v1/models/${name}/versions/${version.version}/gate-results`,
     );
-    return { model: { ...model, rollbacks: [] }, moves, version, verdict };
+    return { model: { ...model, rollbacks: [] }, moves, version, verdict, policies };
   }
   /** @type {() => Promise<{monitors: Monitor[]}>} */
   const loadMonitors = () => live.get(url`/v1/monitors?model=${name}`);
@@ -142,13 +158,13 @@ export async function modelPage({ path: [name = "", chosen], actor, state, live 
       model.rollbacks.map(readinessNotice),
     ]),
     live.region(loadMonitors, ({ monitors }) => monitors.map(monitorCard)),
-    live.region(loadVersion, ({ model, moves, version, verdict }) => [
+    live.region(loadVersion, ({ model, moves, version, verdict, policies }) => [
       h(
         "nav",
         { class: "tabs", "aria-label": "Versions" },
         model.versions.toReversed().map((each) => versionTab(model, each.version, version.version)),
       ),
-      gateReport(model, version.version, verdict),
+      gateReport(model, version.version, verdict, policies),
       resultsCard(model, version.version, verdict, moves),
       h("div", { class: "columns" }, historyCard(moves), manifestCard(version)),
     ]),

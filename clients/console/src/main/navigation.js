@@ -58,13 +58,14 @@ export function featureLink(ref, label = ref) {
 
 /**
  * @param {string} entity
+ * @param {string} [entityType]
  */
-export function borrowerLink(entity, label = entity) {
+export function borrowerLink(entity, label = entity, entityType = undefined) {
   const to = address("borrowers");
   /** @param {Event} event */
   const click = (event) => {
     event.preventDefault();
-    go(to, { entity });
+    go(to, entityType ? { entity, entityType } : { entity });
   };
   return h("a", { href: to, click }, label);
 }

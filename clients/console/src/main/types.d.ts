@@ -97,7 +97,12 @@ export interface View {
   pauses: { stopped_at: string; resumed_at: string | null }[];
 }
 
+export interface Policy {
+  definition: { name: string; checks: Check[] };
+}
+
 export interface Catalog {
+  policies?: Policy[];
   tables: Table[];
   views: View[];
 }
@@ -150,6 +155,7 @@ export interface Canary {
 }
 
 export interface Monitor {
+  model: string;
   name: string;
   team: string;
   alias: string;

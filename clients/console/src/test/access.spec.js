@@ -89,7 +89,7 @@ test("markup from users is shown as text", async ({ page }) => {
     await visit(page, path);
     await shows(MARKUP);
   }
-  await page.getByRole("link", { name: "Borrower's history" }).click();
+  await page.getByRole("link", { name: "History of this key" }).click();
   await expect(page.getByLabel("Borrower", { exact: true })).toHaveValue(MARKUP);
   await shows(MARKUP);
 });
@@ -131,7 +131,7 @@ for (const colorScheme of /** @type {const} */ (["light", "dark"])) {
       await visit(page, path);
       await audit();
     }
-    await page.getByRole("link", { name: "Borrower's history" }).click();
+    await page.getByRole("link", { name: "History of this key" }).click();
     await expect(card(page, "Rows")).toBeVisible();
     await audit();
   });

@@ -84,7 +84,7 @@ test("a decision shows an unknown borrower, and what its model passed and had fa
   const { decision_id } = await api("/v1/models/retried/score", asked);
 
   await open(page, `decisions/${decision_id}`);
-  await expect(page.getByRole("main")).toContainText("No table had a row of this borrower");
+  await expect(page.getByRole("main")).toContainText("No table had a row of this key");
   await expect(card(page, "Who stood behind the model")).toContainText(
     /Passed.*200 holdout rows.*Judged by min 0.7.*Had failed.*under the min of 0.7/,
   );

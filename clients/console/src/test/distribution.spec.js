@@ -73,7 +73,7 @@ async function travelTo(ago) {
 }
 
 test("a feature's page shows the day on which its values moved", async ({ page }) => {
-  const drift = ["", "", "Stable", "Stable", "Stable", "Stable", "Large", "Large"];
+  const drift = ["", "", "Baseline", "Stable", "Stable", "Stable", "Large", "Large"];
   await open(page, "features/people@v1:income");
   await expect(column(page, 3)).toHaveText(["", "", "200", "200", "200", "200", "400", "400"]);
   await expect(column(page, 7)).toHaveText(drift);

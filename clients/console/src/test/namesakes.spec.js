@@ -41,7 +41,6 @@ test.afterAll(() => {
 test("a merchant's decision says whose it is, and leads to that history", async ({ page }) => {
   await open(page, `decisions/${ofMerchant}`);
   await expect(card(page, "Request")).toBeVisible();
-  test.fail(true, "every subject is called a borrower");
   expect(await page.getByRole("main").textContent()).toContain("For merchant_id 9");
 
   await page.getByRole("main").getByRole("link", { name: "History" }).click();
@@ -55,7 +54,6 @@ test("a part of a composite key is not said to have no rows", async ({ page }) =
   await page.getByLabel("Borrower", { exact: true }).fill("9");
   await page.keyboard.press("Enter");
   await expect(page.getByRole("main")).toContainText(/no such rows|a key of each/);
-  test.fail(true, "the part is looked up as a whole key");
   expect(await page.getByRole("main").textContent()).not.toMatch(/no such rows|None in this/);
 });
 
@@ -63,7 +61,6 @@ test("the list of models names a withdrawn champion", async ({ page }) => {
   await api("/v1/models/pulled/withdraw", { alias: "champion" });
   await open(page, "models");
   await expect(row(page, "pulled")).toBeVisible();
-  test.fail(true, "it looks like a model that never served");
   expect(await row(page, "pulled").textContent()).toMatch(/withdrawn/i);
 });
 
@@ -76,7 +73,6 @@ test("the list of models names a failing monitor", async ({ page }) => {
   await expect.poll(async () => (await api("/v1/monitors")).monitors[0].status).toBe("failing");
   await open(page, "models");
   await expect(row(page, "lend")).toBeVisible();
-  test.fail(true, "only the model's own page has its monitors");
   expect(await row(page, "lend").textContent()).toMatch(/failing/i);
 });
 
@@ -85,6 +81,5 @@ test("a gate's table has the checks of a policy", async ({ page }) => {
   await open(page, "models/acquire");
   const checks = card(page, "Gate report for v1").getByRole("table");
   await expect(checks).toContainText("review");
-  test.fail(true, "it has only the gate's own");
   expect(await checks.textContent()).toMatch(/fairness of policy floor.*No result/);
 });

@@ -93,7 +93,7 @@ paths:
           schema: {type: integer}
       responses:
         '200':
-          description: A refused request has only its decision.
+          description: A refused request has only its decision and entity type.
           content: {application/json: {schema: {$ref: '#/components/schemas/Explanation'}}}
 components:
   schemas:
@@ -138,6 +138,7 @@ components:
             earlier_failures: {type: array, items: {$ref: '#/components/schemas/GateResult'}}
             results: {type: array, items: {$ref: '#/components/schemas/GateResult'}}
         now: {$ref: '#/components/schemas/Time'}
+        entity_type: {type: string, description: The type of the decision's entity.}
         bias: {type: number}
         reproduced: {type: boolean, description: 'Whether a replay gave the logged score, bit for bit.'}
         not_replayed: {type: string, description: 'Why the score could not be replayed: its model no longer loads.'}

@@ -25,7 +25,6 @@ import dev.furrow.timeline.Timeline;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -73,6 +72,8 @@ public final class DecisionRoutes implements RouteGroup {
       @Nullable DecisionId next,
       @Nullable String entityColumn,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> withheld) {}
+
+  private record Refusal(Decision decision, @Nullable String entityType) {}
 
   private final Timeline timeline;
   private final DecisionSearch log;
@@ -215,7 +216,7 @@ public final class DecisionRoutes implements RouteGroup {
     Grant grant = new Grant(request.actor(), Way.EXPLANATION, restrictions, decision.asOf());
     if (refused) {
       disclosures.recordAll(grant, Stream.of(decision.entity()));
-      return Response.json(Map.of("decision", decision));
+      return Response.json(new Refusal(decision, new Subjects(catalog).of(decision).orElse(null)));
     }
     return Response.of(Response.JSON, explainer.explain(decision, events, disclosures, grant));
   }

@@ -22,6 +22,7 @@ import dev.furrow.features.Status;
 import dev.furrow.features.Values;
 import dev.furrow.scorers.Scorer;
 import dev.furrow.server.decisions.Decision;
+import dev.furrow.server.decisions.Subjects;
 import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
@@ -99,6 +100,7 @@ public final class Explainer {
    */
   private record Explanation(
       Decision decision,
+      @Nullable String entityType,
       Approvals provenance,
       @Micros long now,
       @Nullable Double bias,
@@ -338,6 +340,7 @@ public final class Explainer {
             .toList();
     return new Explanation(
         decision,
+        new Subjects(catalog).of(decision).orElse(null),
         question.approvals(),
         now,
         spec.model() instanceof Predictor.Weighted weighted ? weighted.bias() : null,

@@ -36,6 +36,8 @@ import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -207,7 +209,7 @@ public final class History implements RouteGroup {
         });
   }
 
-  private static List<Table> tablesOf(Query query, Catalog catalog, ShardStore store, long asOf) {
+  private static List<Table> tablesOf(Query query, Catalog catalog) {
     String type = query.entityType();
     if (query.target() != null) {
       Table table = catalog.table(query.target());
@@ -221,10 +223,20 @@ public final class History implements RouteGroup {
       EntityTypes.requireKnown(catalog, type);
       return catalog.tables().stream().filter(table -> EntityTypes.of(table).equals(type)).toList();
     }
-    if (EntityTypes.all(catalog).size() > 1) {
-      EntityTypes.requireOne(EntityTypes.holding(store, catalog, query.entity(), asOf));
-    }
     return catalog.tables();
+  }
+
+  /** The one type that has the key, where the query leaves it open among several. */
+  private static Optional<String> impliedType(
+      Query query, Catalog catalog, ShardStore store, long asOf) {
+    if (query.target() != null
+        || query.entityType() != null
+        || EntityTypes.all(catalog).size() < 2) {
+      return Optional.empty();
+    }
+    Set<String> types = EntityTypes.holding(store, catalog, query.entity(), asOf);
+    EntityTypes.requireOne(types);
+    return types.stream().findAny();
   }
 
   /** A query that names no start gets all that is retained. */
@@ -256,7 +268,8 @@ public final class History implements RouteGroup {
     Catalog catalog = timeline.catalog();
     List<Table> tables = new ArrayList<>();
     List<String> withheld = new ArrayList<>();
-    for (Table table : tablesOf(query, catalog, store, asOf)) {
+    Optional<String> implied = impliedType(query, catalog, store, asOf);
+    for (Table table : tablesOf(query, catalog)) {
       if (query.target() != null || Restrictions.on(catalog, table).admit(order.recipient())) {
         tables.add(table);
       } else {
@@ -284,7 +297,9 @@ public final class History implements RouteGroup {
               return page.add(table, standings.mend(row));
             });
         store.erased(table.id()).requireKept(query.entity(), asOf);
-        erasedAt = Math.max(erasedAt, store.erased(table.id()).erasedAt(query.entity(), asOf));
+        if (implied.map(EntityTypes.of(table)::equals).orElse(true)) {
+          erasedAt = Math.max(erasedAt, store.erased(table.id()).erasedAt(query.entity(), asOf));
+        }
       }
       out.writeEndArray().writeBooleanProperty("truncated", page.truncated);
       if (erasedAt != Times.BEGINNING) {

@@ -94,7 +94,6 @@ class AwkwardCallersTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the borrower's erasure")
   void aMerchantsErasureIsNotItsNamesakes() {
     admin.write("fees", fee(13, 1));
     ask("/v1/erasures", Map.of("entity_type", "merchant", "entity", 13, "reason", "asked"));
@@ -136,7 +135,6 @@ class AwkwardCallersTest {
 
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  @KnownBug(failsWith = "scores refused as too heavy")
   void anotherEntitysHeavyAggregateHasALiveScoresLimit() {
     new Owner(admin)
         .promote("both", "features: ['paid@v1:total', 'shop@v1:cards']\nmodel: {kind: external}");
