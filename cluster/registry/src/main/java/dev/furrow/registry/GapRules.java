@@ -338,27 +338,25 @@ final class GapRules {
           "gap %d has changed, and now runs from %s; send those rows too"
               .formatted(gap.id(), range));
     }
-    save(deliberation, closed(deliberation, gap), "close_gap", command.reason());
+    Gap.Version latest = gap.latest();
+    if (!isClosedOnlyAhead(deliberation, gap)) {
+      save(deliberation, gap.closed(deliberation.time), "close_gap", command.reason());
+    } else if (latest.ahead() > 0) {
+      var noneAhead =
+          new Gap.Version(
+              deliberation.time, range, latest.lostAfter(), latest.detail(), latest.acceptance());
+      save(deliberation, gap.with(noneAhead), "close_gap", command.reason());
+    }
   }
 
   /**
-   * Where loads fill the range, the word is only for the times past it, so that a revert still
-   * brings the gap back. Rejects are replayed or given up all together.
+   * Where loads fill the range, the word is only for the times past it, however often it is given,
+   * so that a revert still brings the gap back.
    */
-  private static Gap closed(Deliberation deliberation, Gap gap) {
-    Gap.Version latest = gap.latest();
+  private static boolean isClosedOnlyAhead(Deliberation deliberation, Gap gap) {
     Coverage loaded = deliberation.catalog.history(gap.tableId()).at(deliberation.time).loaded();
-    return latest.ahead() == 0
-            || gap.cause().isOfRejects()
-            || !loaded.lacking(latest.range()).isEmpty()
-        ? gap.closed(deliberation.time)
-        : gap.with(
-            new Gap.Version(
-                deliberation.time,
-                latest.range(),
-                latest.lostAfter(),
-                latest.detail(),
-                latest.acceptance()));
+    return gap.versions().stream().anyMatch(version -> version.ahead() > 0)
+        && loaded.lacking(gap.latest().range()).isEmpty();
   }
 
   private static Gap with(Deliberation deliberation, Gap gap, Gap.@Nullable Acceptance acceptance) {

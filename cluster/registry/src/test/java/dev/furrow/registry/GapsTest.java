@@ -15,6 +15,8 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GapsTest {
   private static final int EVENTS = TableSchema.FIRST_USER_ID;
@@ -61,6 +63,23 @@ class GapsTest {
     assertThat(history().simulated(before, harness.now()).coverage(0).gaps())
         .as("the rows had not come yet")
         .containsExactly(days(5, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RETENTION, 1", "RETENTION, 2", "REJECTS, 1"})
+  void aGapThatIsClosedUnderALoadComesBackWithItsRevert(Gap.Cause cause, int closes) {
+    harness.internal(new Command.OpenGap(EVENTS, "lost", cause, days(5, 3), daysAgo(5), "lost"));
+    long load = harness.load("events", LoadState.Kind.LOAD, daysAgo(5), daysAgo(3));
+    for (int i = 0; i < closes; i++) {
+      harness.run(new Command.CloseGap(1, days(5, 3), "none was dated ahead"));
+    }
+    assertThat(history().losses(harness.now()).isEmpty()).isTrue();
+
+    harness.run(new Command.RevertLoad(load, null));
+    assertThat(missing(harness.now())).containsExactly(days(5, 3));
+
+    harness.run(new Command.CloseGap(1, days(5, 3), "sent again"));
+    assertThat(history().losses(harness.now()).isEmpty()).isTrue();
   }
 
   @Test
