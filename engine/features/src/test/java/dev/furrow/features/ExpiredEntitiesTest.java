@@ -4,6 +4,7 @@ import static dev.furrow.core.Times.DAY;
 import static dev.furrow.features.Shard.START;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.EntityKey;
@@ -13,6 +14,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.registry.Command;
 import dev.furrow.store.Cutoff;
 import dev.furrow.store.LocalNeed;
 import dev.furrow.store.PurgeOrder;
@@ -105,6 +107,84 @@ class ExpiredEntitiesTest {
         sight,
         row -> times.add(row.eventTime()));
     assertThat(times).as("the retracted row").isEmpty();
+  }
+
+  @Test
+  void aLaterPurgeKeepsInMindThatARevertBroughtARowBack() {
+    open(folder);
+    shard.stream("bureau@v1", row(KEY, OLD) + row(KEY, START - DAY));
+    long patch = patch(retracted(row(KEY, OLD)));
+    shard.store.purge(order());
+    shard.submit(new Command.RevertLoad(patch, null));
+    shard.stream("bureau@v1", retracted(row(KEY, START - DAY)));
+    long then = shard.advanceTo(START + 7 * DAY);
+    shard.stream("bureau@v1", row(KEY, START));
+
+    shard.store.purge(order());
+
+    assertThatThrownBy(() -> shard.read(shard.plan("bureau@v1:score"), KEY, then, then))
+        .hasMessageContaining("retention");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRowThatAReloadDroppedStopsNoScore(boolean isPatchedBack) {
+    open(folder);
+    shard.stream("bureau@v1", row(KEY, OLD));
+    long anothers = patch(row(OTHER, OLD));
+    shard.load("bureau@v1", LoadState.Kind.LOAD, new TimeRange(OLD, START), null, row(OTHER, OLD));
+    shard.store.purge(order());
+
+    if (isPatchedBack) {
+      patch(row(KEY, OLD + DAY));
+    } else {
+      shard.submit(new Command.RevertLoad(anothers, null));
+    }
+
+    assertThat(Shard.shown(shard.readWaiting(shard.plan("bureau@v1:score"), KEY)))
+        .containsExactly(isPatchedBack ? "700" : "missing");
+  }
+
+  @Test
+  @KnownBug(failsWith = "after another's patch is reverted")
+  void norDoesOneThatWasRetracted() {
+    open(folder);
+    long anothers = patch(row(OTHER, OLD));
+    shard.stream("bureau@v1", row(KEY, OLD) + row(KEY, START - DAY));
+    shard.stream("bureau@v1", retracted(row(KEY, OLD)));
+    shard.store.purge(order());
+    shard.stream("bureau@v1", retracted(row(KEY, START - DAY)));
+    Plan score = shard.plan("bureau@v1:score");
+    assertThat(Shard.shown(shard.readWaiting(score, KEY))).containsExactly("missing");
+
+    shard.submit(new Command.RevertLoad(anothers, null));
+
+    assertThatCode(() -> shard.readWaiting(score, KEY))
+        .as("after another's patch is reverted")
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aStreamedRowDoesNotOutliveThePatchThatRetractsIt() {
+    open(folder);
+    shard.stream("bureau@v1", row(KEY, OLD) + row(KEY, START - DAY));
+    patch(retracted(row(KEY, OLD)));
+    shard.store.purge(order());
+
+    long then = shard.stream("bureau@v1", row(KEY, OLD));
+
+    assertThatThrownBy(() -> shard.read(shard.plan("bureau@v1:score"), KEY, START - 2 * DAY, then))
+        .hasMessageContaining("retention");
+  }
+
+  private long patch(String rows) {
+    long id = shard.seal("bureau@v1", LoadState.Kind.PATCH, TimeRange.ALL, null, rows);
+    shard.publishLoad(id);
+    return id;
+  }
+
+  private static String retracted(String row) {
+    return row.replace("}", ",\"_deleted\":true}");
   }
 
   private String files() throws IOException {

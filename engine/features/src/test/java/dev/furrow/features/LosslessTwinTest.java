@@ -356,6 +356,22 @@ class LosslessTwinTest {
     }
   }
 
+  @Test
+  @KnownBug(failsWith = "an earlier week")
+  void andSoHasOneThatIsReadBeforeTheNewestLoadsEnd() {
+    open(0);
+    whole.define(ledger("UTC", "window: 7d12h"));
+    for (long midnight = FIRST; midnight < START; midnight += DAY) {
+      events.add(new Event(0, events.size() + 1, midnight));
+    }
+    TimeRange range = new TimeRange(FIRST, START);
+    long loaded = whole.load("ledger", LoadState.Kind.LOAD, range, null, within(range));
+
+    assertThat(shown(() -> whole.read(whole.plan("booked@v1:days"), 0, START - 18 * HOUR, loaded)))
+        .as("an earlier week")
+        .isEqualTo("7");
+  }
+
   private static String ledger(String zone, String window) {
     return """
         sources:

@@ -278,9 +278,19 @@ final class ExpiryWriter {
             ? new Expired(
                 rows.from(), rows.before(), rows.settledAt(), late.knownAt(), rows.firstAt())
             : late;
+    // A later note would forget that a revert may have brought back a row which is gone.
+    if (former != null
+        && former.wereWithdrawn()
+        && next.wereWithdrawn()
+        && former.mayBeBack(table, now)) {
+      return null;
+    }
     return newest.deletions().stream().allMatch(next::precedes)
             && Stream.of(atCutoff, newest)
-                .allMatch(read -> next.spares(read.time(), read.deletions(), table, read.sight()))
+                .allMatch(
+                    read ->
+                        next.spares(
+                            read.time(), Times.BEGINNING, read.deletions(), table, read.sight()))
         ? next
         : null;
   }

@@ -89,24 +89,35 @@ public record Expired(long from, long before, long settledAt, long knownAt, long
    * Whether a view's read gives the same without the rows that may be gone.
    *
    * @param found the event time of its row, or {@link Times#BEGINNING} if it found none
+   * @param publishedAt when its batch was. {@link Times#BEGINNING} for a streamed or simulated row,
+   *     which yields to an earlier patch.
    * @param deletions those that it saw
    */
-  public boolean spares(long found, List<Note> deletions, Table table, Sight sight) {
+  public boolean spares(
+      long found, long publishedAt, List<Note> deletions, Table table, Sight sight) {
     return found >= before
         || sight.importsBy() < firstAt
         || deletions.stream().anyMatch(this::isTakenBy)
         || isReloadedFrom(Math.max(from, found), table, sight)
-        || (found == Times.BEGINNING && areWithdrawn(table, sight));
+        || ((found == Times.BEGINNING || publishedAt > settledAt) && areWithdrawn(table, sight));
   }
 
   /** Whether all were retracted or hidden, and no revert can have brought one back. */
   private boolean areWithdrawn(Table table, Sight sight) {
-    long asOf = sight.acceptedBy();
-    return knownSince(/* isView= */ true) == Times.NEVER
-        && settledAt <= asOf
-        && sight.loads().of(table.id()).stream()
-            .filter(load -> load.visibleAt(settledAt) && load.revertedAt() <= asOf)
-            .noneMatch(load -> load.range().overlaps(new TimeRange(from, before)));
+    return wereWithdrawn() && settledAt <= sight.acceptedBy() && !mayBeBack(table, sight);
+  }
+
+  /** Whether none of a view's rows stood when they were settled. */
+  public boolean wereWithdrawn() {
+    return knownSince(/* isView= */ true) == Times.NEVER;
+  }
+
+  /** Whether one may stand by a revert since, which it can't under a load that settled them all. */
+  public boolean mayBeBack(Table table, Sight sight) {
+    return sight.loads().of(table.id()).stream()
+            .filter(load -> load.visibleAt(settledAt) && load.revertedAt() <= sight.acceptedBy())
+            .anyMatch(load -> load.range().overlaps(new TimeRange(from, before)))
+        && !isLoadedSince(settledAt, from, table, sight);
   }
 
   /** They count as they stood when they were noted, unless a later load hides them all. */
@@ -128,9 +139,13 @@ public record Expired(long from, long before, long settledAt, long knownAt, long
 
   /** Whether one later load hides all those rows from an event time on. */
   public boolean isReloadedFrom(long first, Table table, Sight sight) {
+    return isLoadedSince(settledAt + 1, first, table, sight);
+  }
+
+  private boolean isLoadedSince(long since, long first, Table table, Sight sight) {
     TimeRange unknown = new TimeRange(first, before);
     return table.loads(sight.loads()).owners(unknown, sight.acceptedBy()).stream()
-        .filter(load -> load.publishedAt() > settledAt)
+        .filter(load -> load.publishedAt() >= since)
         .anyMatch(load -> load.range().from() <= unknown.from() && load.range().to() >= before);
   }
 

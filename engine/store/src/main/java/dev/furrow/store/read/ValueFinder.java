@@ -2,6 +2,7 @@ package dev.furrow.store.read;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
@@ -117,8 +118,14 @@ public final class ValueFinder {
     long time = row == null ? Times.BEGINNING : row.block().time(row.from());
     return (time < horizon || hasMetDeletion)
         && expiredOf(table, entity, sight) instanceof Expired gone
-        && (!gone.spares(time, noted, table, sight)
+        && (!gone.spares(time, publishedAt(row), noted, table, sight)
             || (hasMetDeletion && !noted.stream().allMatch(gone::precedes)));
+  }
+
+  private static long publishedAt(@Nullable Slice row) {
+    return row == null || row.block().loadId() == LoadState.STREAMED || row.isSimulated()
+        ? Times.BEGINNING
+        : row.acceptedAt(row.from());
   }
 
   public @Nullable Expired expiredOf(Table table, EntityKey entity, Sight sight) {
