@@ -2,9 +2,13 @@ package dev.furrow.backup;
 
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.core.Bytes;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a log object has a shard's entries in (after, through]. Each is its acceptance time, and
@@ -20,6 +24,8 @@ record Stretch(
     long offset,
     int length,
     int checksum) {
+  private static final int BUFFER_BYTES = 64 << 10;
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Entry(long position, long acceptedAt, byte[] payload) {}
 
@@ -38,25 +44,41 @@ record Stretch(
         .toList();
   }
 
-  /** Reads one object in a single pass. Its stretches must be in their order. */
+  /** Streams one object in a single pass. Its stretches must be in their order. */
   static void verify(List<Stretch> ofOneObject, ObjectStore objects) {
     String key = ofOneObject.getFirst().object;
     ObjectStore.Reading<Boolean> isIntact =
         in -> {
+          byte[] buffer = new byte[BUFFER_BYTES];
           long at = 0;
           for (Stretch stretch : ofOneObject) {
-            at += in.readNBytes(Math.toIntExact(stretch.offset - at)).length;
-            byte[] bytes = in.readNBytes(stretch.length);
-            if (!stretch.matches(bytes)) {
+            if (checksumOfNext(stretch.offset - at, in, buffer) == null
+                || !Objects.equals(checksumOfNext(stretch.length, in, buffer), stretch.checksum)) {
               return false;
             }
-            at += bytes.length;
+            at = stretch.end();
           }
           return true;
         };
-    if (!Boolean.TRUE.equals(objects.read(key, 0, ofOneObject.getLast().end(), isIntact))) {
+    // A folder would bring all of a range into memory.
+    if (!Boolean.TRUE.equals(objects.read(key, 0, ObjectStore.TO_THE_END, isIntact))) {
       throw new LostObjectException(key);
     }
+  }
+
+  /** Null if the stream ends first. */
+  private static @Nullable Integer checksumOfNext(long bytes, InputStream in, byte[] buffer)
+      throws IOException {
+    CRC32C crc = new CRC32C();
+    for (long left = bytes; left > 0; ) {
+      int read = in.read(buffer, 0, (int) Math.min(left, buffer.length));
+      if (read < 0) {
+        return null;
+      }
+      crc.update(buffer, 0, read);
+      left -= read;
+    }
+    return (int) crc.getValue();
   }
 
   long end() {
