@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Reads every record, log and base of a cluster's restore points, once. Any node may do so. */
 public final class FullScrub {
@@ -78,36 +77,31 @@ public final class FullScrub {
                 () -> Stretch.verify(log, objects.store)));
   }
 
+  /** A shard's own scrub can't stand in for this: it may have replaced a base's archived runs. */
   private void readFiles(Set<Base> bases) {
-    Map<Backup.File, Long> local = new HashMap<>();
-    Map<Backup.File, Long> archived = new HashMap<>();
+    Map<Backup.File, Long> files = new HashMap<>();
     for (Base base : bases) {
       noting(
           base.time(),
-          () -> {
-            Base.Contents contents = objects.contentsOf(base);
-            contents.files().forEach(file -> local.merge(file, base.time(), Math::max));
-            contents.archived().forEach(file -> archived.merge(file, base.time(), Math::max));
-          });
+          () ->
+              objects
+                  .contentsOf(base)
+                  .all()
+                  .forEach(file -> files.merge(file, base.time(), Math::max)));
     }
-    Predicate<Backup.File> isIntact = file -> archive.scrub(file.sha256());
-    keepFailing(local, isIntact);
-    if (!local.isEmpty()) {
-      mend.accept(List.copyOf(local.keySet()));
-      keepFailing(local, isIntact);
+    removeIntact(files);
+    if (!files.isEmpty()) {
+      mend.accept(List.copyOf(files.keySet()));
+      removeIntact(files);
     }
-    // The shards read those that they still use.
-    keepFailing(archived, file -> Archive.lists(objects.store, file.sha256(), file.bytes()));
-    for (Map<Backup.File, Long> files : List.of(local, archived)) {
-      files.forEach((file, time) -> lost.merge(file.sha256(), time, Math::max));
-    }
+    files.forEach((file, time) -> lost.merge(file.sha256(), time, Math::max));
   }
 
-  private static void keepFailing(Map<Backup.File, Long> files, Predicate<Backup.File> check) {
+  private void removeIntact(Map<Backup.File, Long> files) {
     Lookahead.inOrder(
         List.copyOf(files.keySet()),
         _ -> 0,
-        file -> check.test(file) ? List.of(file) : List.<Backup.File>of(),
+        file -> archive.scrub(file.sha256()) ? List.of(file) : List.<Backup.File>of(),
         sound -> sound.forEach(files::remove));
   }
 

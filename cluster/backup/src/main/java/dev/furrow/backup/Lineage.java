@@ -247,6 +247,13 @@ final class Lineage {
         : new Newest(whole.catalog(), !hasDamageAfterHead);
   }
 
+  /** The same as of the newest point by a time. Null if there is none. */
+  @Nullable Newest newestBy(long time) {
+    return lastBy(time, head.id()) instanceof Point last
+        ? new Lineage(objects, last, floor, chapters, false).newest()
+        : null;
+  }
+
   private Catalog salvagedThrough(Point.Id end) {
     Catalog start;
     try {

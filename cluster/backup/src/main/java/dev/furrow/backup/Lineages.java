@@ -3,7 +3,9 @@ package dev.furrow.backup;
 import static dev.furrow.backup.BackupObjects.unlessLost;
 
 import dev.furrow.archive.ObjectStore;
+import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.backup.RestoreOptions;
 import java.util.List;
@@ -60,6 +62,17 @@ final class Lineages {
       }
     }
     return null;
+  }
+
+  /** The last that a cluster recorded before a recovery. Null if that has been pruned. */
+  Lineage.@Nullable Newest beforeRecovery(Catalog recovered, TimeRange lost) {
+    try {
+      return of(recovered.cluster().id()) instanceof Lineage lineage
+          ? lineage.newestBy(lost.to() - 1)
+          : null;
+    } catch (LostObjectException _) {
+      return new Lineage.Newest(recovered, false);
+    }
   }
 
   /** Its id, its instants, and the cluster and instant that it forked from. */

@@ -5,6 +5,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.registry.LastingChanges;
 import java.time.Duration;
@@ -48,12 +49,19 @@ record Sequel(Catalog catalog, @Nullable String doubt) {
         }
       }
       if (newest == null || !newest.isWhole()) {
-        doubts.add(
-            "the archive has lost a record of cluster %s, which may have had an erasure or a revocation"
-                .formatted(cluster));
+        doubts.add(lostRecordOf(cluster));
       }
     }
     List<Catalog> served = new ArrayList<>();
+    // The newest catalog lacks what a later recovery lost, though the archive may have heard of it.
+    for (TimeRange lost : own.cluster().lost()) {
+      if (lost.to() > time && all.beforeRecovery(own, lost) instanceof Lineage.Newest before) {
+        served.add(before.catalog());
+        if (!before.isWhole() && !doubts.contains(lostRecordOf(self))) {
+          doubts.add(lostRecordOf(self));
+        }
+      }
+    }
     for (String cluster : wish.served()) {
       if (!all.clusters.contains(cluster)) {
         throw FurrowException.refused(
@@ -73,6 +81,11 @@ record Sequel(Catalog catalog, @Nullable String doubt) {
       doubts.add("the tables %s were defined otherwise later".formatted(redefined));
     }
     return new Sequel(lasting.applied(), doubts.isEmpty() ? null : String.join(", and ", doubts));
+  }
+
+  private static String lostRecordOf(String cluster) {
+    return "the archive has lost a record of cluster %s, which may have had an erasure or a revocation"
+        .formatted(cluster);
   }
 
   private static void requireAnswers(

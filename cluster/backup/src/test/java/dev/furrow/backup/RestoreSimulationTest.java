@@ -9,6 +9,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
@@ -424,6 +425,48 @@ class RestoreSimulationTest {
 
     assertSeeds(identity);
     assertThatThrownBy(() -> prepare(null)).hasMessageContaining("another --archive");
+  }
+
+  @Test
+  void anErasureThatARecoveryLostStillHoldsInARestore() throws IOException {
+    found(21);
+    long before = leader.through();
+    cluster.commit(
+        Command.Erase.of(cluster.catalog().cluster(), "borrower", EntityKey.of(1), "a letter", 0));
+    settle();
+    try (RecordedCluster burned = cluster) {
+      // The same seed gives the same founding, and this disk has nothing after that.
+      cluster =
+          new RecordedCluster(
+              burned.id, SHARDS, START, folder.resolve("survivor"), new Random(21), burned.objects);
+      long known = cluster.time();
+      cluster.pass(burned.time() - known);
+      cluster.commit(new Command.RecoverRegistry(known, "two disks burned"));
+    }
+    leader = cluster.newWriter();
+    settle();
+
+    assertThat(catalogIn(prepare(before)).allErasures()).hasSize(1);
+  }
+
+  @Test
+  void aFullScrubReadsAnArchivedRunThatOnlyABaseStillNames() throws IOException {
+    found(22);
+    cluster.write(0, LoadState.STREAMED);
+    settle();
+    Path run = folder.resolve("run");
+    Backup.File replaced = Backup.File.write(run, out -> out.write(new byte[9]));
+    cluster.archive.upload(replaced.sha256(), run);
+    var objects = new BackupObjects(cluster.objects, cluster.id);
+    Base base = Lineage.of(objects).head.tracks().getFirst().base();
+    var contents = new Base.Contents(objects.contentsOf(base).files(), List.of(replaced));
+    cluster.objects.delete("backup/bases/" + cluster.id + "/" + base.name());
+    objects.putContents(base, contents);
+    assertThat(scrubFully(new PointScrub(leader, cluster.id))).isEmpty();
+
+    spoil(cluster.objects.keys("files/" + replaced.sha256() + "/").getFirst(), "flipped");
+
+    assertThat(scrubFully(new PointScrub(leader, cluster.id))).containsExactly(replaced.sha256());
   }
 
   private void spoil(String key, String how) {
