@@ -88,3 +88,20 @@ def test_a_move_can_name_the_last_one_that_its_caller_saw(client: furrow.Client)
     with pytest.raises(furrow.FurrowError, match="no move after"):
         client.rollback("watched", unmoved_since=first.accepted_at)
     assert client.rollback("watched", unmoved_since=second.accepted_at).version == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Its deadline is an hour off, and is not waited out"
+)
+def test_a_gate_run_that_failed_is_not_recorded_later(
+    client: furrow.Client, node: Node, hoarder: Hoarder
+) -> None:
+    approve_two_versions(client, "measured")
+    client.apply({"gates": [{"model": "measured", "team": "risk", "checks": {"shadow": {}}}]})
+    with (
+        furrow.Client(f"http://127.0.0.1:{hoarder.server_port}", node.token) as distant,
+        pytest.raises(furrow.FurrowError),
+    ):
+        distant.run_gate("measured", 1)
+
+    assert hoarder.node.send(hoarder.kept[0]).status_code != 200

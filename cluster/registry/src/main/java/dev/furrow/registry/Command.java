@@ -702,7 +702,12 @@ public sealed interface Command {
       @Nullable Integer expect,
       @Nullable String reason,
       @Nullable From from)
-      implements Command {}
+      implements Command {
+    @Override
+    public Object request() {
+      return new Withdraw(model, alias, expect, reason, From.callersPart(from));
+    }
+  }
 
   /** Replaces any earlier override; a length of zero ends it. Yields {@link Result.Overridden}. */
   record OverrideLag(String model, Duration tolerateLag, Duration length, String reason)

@@ -12,6 +12,7 @@ import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,20 @@ class IdempotencyTest {
 
     assertThat(results.find(requestOf("ann", "old", Level.V0_5))).isEqualTo(done);
     assertThat(results.find(requestOf("anne", "new", Level.V0_5))).isEqualTo(done);
+  }
+
+  @Test
+  void aWithdrawalIsKnownByWhatItsCallerSent() {
+    Function<Command.From, String> fingerprint =
+        from -> {
+          Command withdrawal = new Command.Withdraw("risk", "shadow", null, null, from);
+          return RememberedResults.Request.of(ADMIN, "key", withdrawal, Level.V0_4).fingerprint();
+        };
+    String ofTheLastRelease = fingerprint.apply(null);
+
+    assertThat(fingerprint.apply(new Command.From(null, null))).isEqualTo(ofTheLastRelease);
+    assertThat(fingerprint.apply(new Command.From(null, 3))).isEqualTo(ofTheLastRelease);
+    assertThat(fingerprint.apply(new Command.From(1L, null))).isNotEqualTo(ofTheLastRelease);
   }
 
   private static RememberedResults.Request requestOf(String username, String key, Level level) {

@@ -10,6 +10,7 @@ import dev.furrow.catalog.models.Predictor;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.gates.Trial.Cause;
+import dev.furrow.server.serving.Instants;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class Blame {
   private record Refusal(@Nullable Cause cause, String text) {}
 
   private static final Refusal NOT_FINITE = new Refusal(Cause.MODEL, "the score is not finite");
+  private static final LeftOut NOT_ITS_OWN = new LeftOut("the refusal was not the version's own");
 
   private final Catalog catalog;
   private final ModelVersion version;
@@ -74,10 +76,21 @@ final class Blame {
     if (refusal == null) {
       return wasPutToIt(request) ? refusedOnlyLive(request, ours, other) : new Scored();
     }
+    if (refusal.cause() == Cause.FEED && metAnOutage(request)) {
+      return NOT_ITS_OWN;
+    }
     if (other == null ? isAnyVersions(refusal, request) : isShared(refusal, request, other)) {
       return new LeftOut(refusal.text());
     }
     return refusal.equals(NOT_FINITE) ? new Scored() : new Failed(refusal.text());
+  }
+
+  /** No version would have answered it. An outage stops feeds too, and a replay sees only that. */
+  private static boolean metAnOutage(Decision request) {
+    return request.wasRefusedAs(ErrorCode.UNAVAILABLE)
+        || request.wasRefusedAs(ErrorCode.OVERLOADED)
+        || request.wasRefusedAs(ErrorCode.EXPIRED)
+        || (request.refusal() instanceof String why && Instants.blamesTheCopy(why));
   }
 
   /** A feed that nothing served from need not have been current before the version was there. */
@@ -145,7 +158,7 @@ final class Blame {
         return new Failed("the score takes too long");
       }
     }
-    return new LeftOut("the refusal was not the version's own");
+    return NOT_ITS_OWN;
   }
 
   private boolean mayReadOnlyRival(String caller) {

@@ -370,18 +370,29 @@ public final class AliasRoutes implements RouteGroup {
   }
 
   private Result.Moved submit(Request request, Alias before, Prepared prepared, From from) {
-    if (timeline.catalog().cluster().level().isAtLeast(Level.V0_5)
-        || !(from.unmovedSince() instanceof Long since)) {
-      return changes.submit(request, prepared.command().apply(from), Result.Moved.class);
+    Command command = prepared.command().apply(from);
+    if (!(from.unmovedSince() instanceof Long since)) {
+      return changes.submit(request, command, Result.Moved.class);
     }
-    // The leader may be of a release that would overlook the condition.
-    Command command = prepared.command().apply(new From(null, before.moves().size()));
+    // Until level 5 the leader may be of a release that would overlook the condition.
+    Command unconditional = prepared.command().apply(new From(null, before.moves().size()));
+    if (timeline.catalog().cluster().level().isAtLeast(Level.V0_5)) {
+      try {
+        return changes.submit(request, command, Result.Moved.class);
+      } catch (FurrowException e) {
+        if (!Result.Refused.of(e).equals(Result.Refused.REUSED_KEY)) {
+          throw e;
+        }
+        // The first attempt may have come before the upgrade was finished.
+        return changes.recall(request, unconditional, Result.Moved.class, e);
+      }
+    }
     try {
       MoveConditions.requireUnmoved(before, since, timeline.time());
     } catch (FurrowException moved) {
-      return changes.recall(request, command, Result.Moved.class, moved);
+      return changes.recall(request, unconditional, Result.Moved.class, moved);
     }
-    return changes.submit(request, command, Result.Moved.class);
+    return changes.submit(request, unconditional, Result.Moved.class);
   }
 
   private static Object answer(Result.Moved move, boolean dryRun, List<String> ownWarnings) {
