@@ -6,8 +6,6 @@ import dev.furrow.server.decisions.RequestLogs;
 
 /** Takes erased keys out of the places that {@link NodePurge} does not see to. */
 public record RequestTraces(RequestLogs logs, Runnable saveCalls, Runnable deleteWarmUp) {
-  private static final Runnable NOTHING = () -> {};
-
   /** Call it with a catalog that has the erasures. */
   public void settle() {
     for (DataPlace place : DataPlace.values()) {
@@ -18,11 +16,11 @@ public record RequestTraces(RequestLogs logs, Runnable saveCalls, Runnable delet
   private Runnable stepFor(DataPlace place) {
     return switch (place) {
       // These never have a key. The registry has only digests.
-      case OWNER, TIMELINE, SECRETS, SIMULATED_CLOCK, LOG_PURGED, LOGGING_DECISIONS -> NOTHING;
+      case OWNER, TIMELINE, SECRETS, SIMULATED_CLOCK, LOG_PURGED, LOGGING_DECISIONS -> () -> {};
       // A node is not clean until it has purged these.
-      case SHARDS, LOG -> NOTHING;
+      case SHARDS, LOG -> () -> {};
       // Its cache is emptied at the last look, since reads fill it until then.
-      case ARCHIVE_SCRATCH -> NOTHING;
+      case ARCHIVE_SCRATCH -> () -> {};
       case UNSTORED_DECISIONS -> () -> Futures.await(logs.decisions().drain());
       case UNSTORED_DISCLOSURES -> () -> Futures.await(logs.disclosures().drain());
       case RECENT_CALLS -> saveCalls;
