@@ -121,7 +121,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 ## Bugs
 
 One file for each: how it showed, its cause, the fix, its test and its cost. Those up to 104 were listed by outside checks of `7a663c9`,
-and the rest were found by testers, which were models.
+and the rest were found by testers, which were models. [Checks on the way to 0.5.0](checks-of-0.5.0.md) has the runs of the promise check, and what the fixes cost.
 
 | Bug | |
 |---|---|
@@ -343,3 +343,140 @@ and the rest were found by testers, which were models.
 | [639](bugs/639-rollback-dialog.md) | The rollback dialog misreported its outcome |
 | [640](bugs/640-console-in-trouble.md) | The console hid trouble, and gave up in an outage |
 | [690](bugs/690-checkpoints-of-a-merged-segment.md) | Checkpoints of a merged segment counted as damaged |
+| [701](bugs/701-split-repeats-accepted-write.md) | A primary that missed a split stored its accepted writes again |
+| [702](bugs/702-restore-takes-a-drill.md) | A restore took a drill for the original |
+| [703](bugs/703-drill-erases-production.md) | An erasure on a drill reached the original's restore |
+| [704](bugs/704-skipped-keys.md) | `skip_without_key` dropped renamed keys and deletions |
+| [705](bugs/705-restore-reads-kafka-by-old-definitions.md) | A restore read Kafka under the backup's definitions |
+| [706](bugs/706-lost-chapter-hides-an-hour.md) | One lost object hid up to an hour from a restore |
+| [707](bugs/707-scrub-passes-unrestorable-archive.md) | A clean scrub and a sound restore point, but no restore |
+| [708](bugs/708-portfolio-loses-keys.md) | A portfolio lost keys to a view's retention |
+| [709](bugs/709-purge-changes-marks.md) | A purge changed marks |
+| [710](bugs/710-one-call-several-instants.md) | One Feast or inference call showed a load for only some of its entities |
+| [711](bugs/711-gaps-in-continuous-backup.md) | Stops, outages and restores left time out of the archive |
+| [713](bugs/713-writes-behind-a-stalled-body.md) | A write that the network held up undid a correction |
+| [714](bugs/714-edges-of-http.md) | A 200 for what was not done, and a refusal that never arrived |
+| [720](bugs/720-grown-topic.md) | A topic that gained a partition undid changes |
+| [721](bugs/721-wrapped-deletion.md) | A deletion in Kafka Connect's wrapper was stored as a row |
+| [722](bugs/722-unflagged-updates.md) | An update without `__deleted` counted twice |
+| [723](bugs/723-placeholder-with-a-default.md) | A deletion was lost if a column had a default |
+| [724](bugs/724-compacted-view.md) | Compaction changed a view's value |
+| [725](bugs/725-view-deletes-wrong-rows.md) | A view's deletion took too much or too little |
+| [726](bugs/726-java-client-reorders-changes.md) | The Java client reordered two changes of one row |
+| [727](bugs/727-schema-registry.md) | Built-in Protobuf types, rules and contexts were ignored |
+| [728](bugs/728-misplaced-record-unread.md) | A score passes as fresh while a misplaced record waits |
+| [729](bugs/729-misspelt-optional-field.md) | A misspelt optional field sums as a plain 0 |
+| [730](bugs/730-training-shifts-batch-windows.md) | Training's windows over a batch source differed from serving's |
+| [731](bugs/731-rows-dated-ahead-outrun-gaps.md) | A lost row that was dated ahead lay outside its gap |
+| [732](bugs/732-london-week-has-six-days.md) | A week in London had six or eight days |
+| [733](bugs/733-training-ignores-outages.md) | A training row is not stale although the cluster was down |
+| [734](bugs/734-ago-hides-a-dead-feed.md) | `ago` hid a dead feed |
+| [735](bugs/735-stopped-clocks-and-processors.md) | Answers can be stale after both clocks stop, and ONNX's scores may differ between processors |
+| [740](bugs/740-float32-frame.md) | A model that was fitted on 32-bit floats got other scores |
+| [741](bugs/741-null-category.md) | A one-hot encoder's null category was never set |
+| [742](bugs/742-rounded-key.md) | A rounded key read its neighbour |
+| [743](bugs/743-nested-values.md) | Nested values passed none of the checks |
+| [744](bugs/744-flattened-namesake.md) | A flattened column lost to its namesake |
+| [745](bugs/745-misread-times.md) | Three kinds of time were misread |
+| [746](bugs/746-point-zero-categories.md) | `categories: [7995.0]` matched nothing |
+| [747](bugs/747-totals-row.md) | A totals row was scored as a borrower |
+| [748](bugs/748-local-counts.md) | Debezium's zoneless microseconds ignored `time_zone` |
+| [758](bugs/758-abandoned-change-lands-later.md) | A change that its caller had given up on landed later |
+| [759](bugs/759-racing-moves-skip-rehearsal.md) | Two moves at once skipped their rehearsal |
+| [760](bugs/760-monitor-passes-a-refusing-version.md) | A gate or monitor passed a version that refused its requests |
+| [761](bugs/761-monitor-rolls-back-a-sound-version.md) | A monitor rolled back a sound version |
+| [762](bugs/762-moves-from-an-unseen-state.md) | A move started from a state that its caller had not seen |
+| [763](bugs/763-baseline-replaced-without-trace.md) | Another team replaced a monitor's baseline |
+| [764](bugs/764-slow-monitor-holds-up-rollbacks.md) | One team's monitor held up the others' rollbacks |
+| [765](bugs/765-second-rollback-skips-the-fetch.md) | A second rollback did not wait for its archived history |
+| [766](bugs/766-lone-founder-founds-again.md) | A founder with a read-only identity folder founded its cluster again |
+| [768](bugs/768-keycloak-lets-others-in.md) | Keycloak, set up by the guide, gave a group's roles to others |
+| [769](bugs/769-expired-after-a-pause.md) | Expired tokens kept their rights after all machines were paused |
+| [770](bugs/770-withdrawn-key-on-a-quiet-node.md) | A quiet node took a signing key that the issuer had withdrawn |
+| [771](bugs/771-old-drill-brings-back-access.md) | An old drill brought back access |
+| [772](bugs/772-restore-revives-what-was-withdrawn.md) | Restores and recoveries brought back what was withdrawn |
+| [773](bugs/773-purged-key-stays-in-files.md) | An erasure showed `purged` while files had the key |
+| [774](bugs/774-cut-off-node-answers-for-five-minutes.md) | A node that was cut off answered for an erased key or a revoked token |
+| [775](bugs/775-addresses-and-names.md) | Nodes call any address that a writer names, and rules mistake who is who |
+| [775](bugs/775-identity-folder-gives-tokens.md) | A stolen identity folder gave tokens that were made later |
+| [776](bugs/776-retention-keeps-withdrawn-rows.md) | A view's retention kept retracted and replaced rows |
+| [777](bugs/777-disclosures-wrong-or-lost.md) | A disclosure named the wrong entity, and a crash lost the last ones |
+| [780](bugs/780-monitor-kills-each-leader.md) | A monitor ran each leader out of memory |
+| [781](bugs/781-protobuf-record-kills-readers.md) | One Protobuf record killed each node that read it |
+| [782](bugs/782-drafts-stop-writes.md) | A few small drafts stopped all writes, rollbacks and health checks |
+| [783](bugs/783-distribution-fills-the-heap.md) | One GET of a distribution ended a node |
+| [783](bugs/783-old-versions-fill-the-heap.md) | An apply walked every feature of every former holder |
+| [784](bugs/784-retention-stops-scores.md) | A retention stopped scores after commands that were accepted |
+| [785](bugs/785-unreadable-page.md) | An unreadable page gave 500s, and its copy stayed `current` |
+| [786](bugs/786-lagging-copy-refuses-scores.md) | A lagging copy refused scores that sound copies could answer |
+| [786](bugs/786-overload-answers-nothing.md) | Overload can end in no answers |
+| [787](bugs/787-reads-delay-changes-on-shared-cores.md) | A flood of reads delayed a rollback and a write, on shared cores |
+| [788](bugs/788-nightly-waits-for-later-purges.md) | `nightly` waited for every later purge |
+| [789](bugs/789-upgrade-marks-sound-events.md) | The upgrade from 0.3.0 marks right values |
+| [790](bugs/790-pauses-and-stalls.md) | Four ways in which a minority's trouble stops more than it should |
+| [791](bugs/791-slow-healing-under-overload.md) | A cluster had not healed a minute after an empty or old disk |
+| [792](bugs/792-slow-name-lookup.md) | A slow name lookup held the Java client past its limit |
+| [793](bugs/793-folder-objects-stop-restores.md) | A bucket's folder objects stopped a restore |
+| [794](bugs/794-chunk-around-an-erasure-counts-twice.md) | A chunk that was sent before and after an erasure had its load refused |
+| [795](bugs/795-heavy-part-has-no-limit.md) | Another entity's heavy aggregate escaped the limit of 750 ms |
+| [796](bugs/796-node-behind-denies-new-rights.md) | A node that was behind answered 403 to rights that had been granted |
+| [800](bugs/800-alerts-stay-silent.md) | Alerts stayed silent |
+| [801](bugs/801-ordinary-models-refused.md) | `register` refused everyday models |
+| [802](bugs/802-namesakes-in-history-and-console.md) | History and the console mixed entity types up |
+| [803](bugs/803-console-hides-trouble.md) | The console hid trouble |
+| [804](bugs/804-splits-inflate-hidden-rows.md) | After splits with restarts, copies counted too many hidden rows |
+| [805](bugs/805-runs-and-retries.md) | A copy that missed loads keeps runs of its own, and a retry across an upgrade is refused |
+| [805](bugs/805-two-uploads-leave-two-objects.md) | Two nodes that uploaded a file at once left two objects |
+| [806](bugs/806-unchanged-file-changes-view.md) | After the upgrade from 0.3.0, an unchanged file reported a change |
+| [807](bugs/807-manifest-and-example.md) | The Kubernetes manifest and an example went against the manual |
+| [807](bugs/807-verify-refuses-saved-files.md) | `--verify` refused files that `load` takes |
+| [811](bugs/811-loosened-tests.md) | Tests that had been loosened |
+| [813](bugs/813-failovers-on-two-cores.md) | Failovers on two cores take over 3 s |
+| [814](bugs/814-archive-run-restores-nothing.md) | `furrow faults --archive` could pass without restoring anything |
+| [900](bugs/900-unmount-loses-archived-runs.md) | An unmounted folder took the only copy of old runs |
+| [901](bugs/901-old-disk-names-purged-files.md) | A disk from before a purge named deleted files, and spread them |
+| [902](bugs/902-restored-root-keeps-purged-rows.md) | In a restored cluster, `purged` was false |
+| [903](bugs/903-restore-runs-old-retention.md) | A restore ran the backup's retention at once |
+| [904](bugs/904-repair-waits-for-old-archive.md) | After a restore, repairs waited for the old archive |
+| [905](bugs/905-slow-archive-stops-backups.md) | A slow archive stopped the backups for good |
+| [906](bugs/906-full-archive-stops-restores.md) | Nothing could be restored from a full archive |
+| [910](bugs/910-plain-source-in-a-grown-topic.md) | A plain source's correction loses in a grown topic |
+| [911](bugs/911-tombstone-of-a-rejected-deletion.md) | A restart made a second reject of a deletion's tombstone |
+| [912](bugs/912-transactions-hide-compaction.md) | Transactions hid records that compaction took |
+| [913](bugs/913-broker-put-back.md) | A broker that was put back from a snapshot had records skipped |
+| [914](bugs/914-rejects-filed-again.md) | Bad records were filed again without end |
+| [920](bugs/920-training-does-not-know-when-loads-came.md) | Training on imports does not know that loads come once a day |
+| [921](bugs/921-change-dated-before-an-erasure.md) | A change that dates an event before an erasure leaves it at its old time |
+| [930](bugs/930-push-ignores-time-format.md) | A push refused times in the table's own format |
+| [931](bugs/931-feast-created-and-large-doubles.md) | Feast's `created` was taken for a column, and a large double for an integer |
+| [932](bugs/932-feast-on-demand-drops-mark.md) | Open: an on-demand view in Feast drops `is_degraded` |
+| [933](bugs/933-ingest-stores-most-of-a-refused-file.md) | `furrow ingest` stored most of a file that it refused |
+| [934](bugs/934-python-post-undoes-correction.md) | Python's `post` sent rows with no deadline |
+| [935](bugs/935-interrupted-ingest.md) | Rows of an interrupted `furrow ingest` undid a later correction |
+| [936](bugs/936-proxy-failure-passes-for-nothing-stored.md) | The clients took a proxy's 524 for proof that nothing was stored |
+| [940](bugs/940-retried-gate-run-recorded-twice.md) | A retried gate run was recorded again, over a later failure |
+| [941](bugs/941-retried-discard-takes-later-rejects.md) | A late attempt at a discard destroyed later rejects |
+| [950](bugs/950-failover-repeats-accepted-write.md) | A plain failover stored an accepted write again |
+| [951](bugs/951-refused-rows-move-the-watermark.md) | Rows that were refused moved the watermark |
+| [952](bugs/952-client-retry-undoes-correction.md) | A client's own retry undoes another client's correction |
+| [953](bugs/953-decisions-lost-with-a-disk.md) | Decisions that go with a node's disk leave no `unclean_stop` |
+| [970](bugs/970-threads-inherit-low-priority.md) | Flushes and shared pools took the low priority of batch work |
+| [971](bugs/971-client-wastes-deadlines.md) | The Java client sent writes that were bound to expire |
+| [980](bugs/980-changes-dropped-after-broker-restore.md) | Changes were dropped after a broker was put back |
+| [981](bugs/981-redelivered-row-is-marked.md) | A row that came twice was marked for good |
+| [982](bugs/982-busy-entity-stalls-its-shard.md) | One busy entity of a view stalled its shard |
+| [983](bugs/983-backlog-undoes-posted-view-row.md) | A backlog undoes a row that was posted to a view |
+| [985](bugs/985-scrub-ends-its-node.md) | A scrub of a sound folder ended its node |
+| [986](bugs/986-recovery-hides-erasure-from-restore.md) | A recovery hid an erasure from later restores |
+| [987](bugs/987-scrub-skips-replaced-runs.md) | A scrub did not read archived runs that only older instants need |
+| [990](bugs/990-small-integers-beside-floats.md) | Small integers beside 32-bit floats changed a model's scores |
+| [991](bugs/991-flattened-deletion-is-a-row.md) | A flattened deletion was stored as a live row |
+| [992](bugs/992-empty-object-column-blanks-fields.md) | Python stored null for a renamed field beside an empty column |
+| [993](bugs/993-event-a-century-early.md) | A declared century put events a hundred years back |
+| [994](bugs/994-outage-rolls-back-a-sound-version.md) | An outage of the cluster rolled back a sound version |
+| [995](bugs/995-retried-move-refused-in-an-upgrade.md) | During an upgrade, the retry of a move that had gone through got 409 |
+| [996](bugs/996-abandoned-gate-run-lands-later.md) | A gate's run that its client has given up on can be recorded later |
+| [997](bugs/997-second-purge-forgets-a-revert.md) | A second purge turned a 410 into a plain `missing` |
+| [998](bugs/998-withdrawn-rows-refuse-live-scores.md) | A row that a reload had dropped stopped live scores |
+| [999](bugs/999-advised-week-has-eight-days.md) | The advised week has eight days for half of each day |
+| [999](bugs/999-closed-gap-outlives-its-load.md) | A gap that was closed under a load did not come back |

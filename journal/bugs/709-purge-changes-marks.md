@@ -12,4 +12,6 @@
 **Why the third is open.** Once the rows are gone, no copy can tell whether a retraction names the last of them. A 410 would be right, but would let another team's retention refuse live scores.
 The cure is a rule that needs no rows: before the horizon of its instant, a row counts if it was ever accepted. That takes a history of horizons, which the catalog does not keep.
 
+**A slip.** The first fix called an entity unknown before its first row was accepted, even where training simulates a later import. `StoreModelTest` found that.
+
 **Tests.** `ExpiredEntitiesTest`, with one case that is expected to fail, and `RejectEffectTest`.

@@ -8,5 +8,5 @@
 | `ObjectStoreTest` | Four racers for a key in S3 | Eight, for each of five keys | SeaweedFS tells the losers one at a time, after ever longer pauses, which is why it failed now and then. A put that times out now looks whether its key is taken. |
 | `WitnessesTest` | An operator vouched for all three members. | For the two that did not lead, and so have the shorter logs | The member with the longest log still waited for the witness, and nobody else could be elected, which is why it failed now and then. It now stops waiting once most members are past their gates. |
 | `EvaluatorModelTest` | Two seeds for live folds | Six, with a third of them busy | Nothing |
-| `WorkersTest` | Watched for 3 s | Also for a minute, in a JVM that is told of two cores | Nothing |
+| `WorkersTest` | Watched for 3 s | Also for a minute, in a JVM that is told of two cores | It then failed in one run of three. By reading, a look during a pause of the JVM takes a computing thread for a sleeper. A sleep that is not for a disk must now be seen twice. |
 | `GovernanceTest` | Any number of disclosures for a call | `DisclosureCountTest` wants exactly one, for the same nine calls, with one copy. | Nothing. The test was wrong for three copies: a slow one is raced, each that answers gives out values of its own instant, and logs that. |

@@ -1,6 +1,6 @@
 # A plain source's correction loses in a grown topic
 
-**Found by.** The fixer of [720](720-grown-topic.md) (a model).
+**Found by.** A model, while fixing [720](720-grown-topic.md).
 
 **How it showed.** An event and its correction lie in two partitions, and a backlog stores the event last.
 

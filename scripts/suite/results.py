@@ -24,7 +24,7 @@ def judge(output: Path, exit_code: int, has_report: bool, may_skip: bool = False
     for case in cases:
         name = f"{case.get('classname')}.{case.get('name')}"
         problems = [part for part in case if part.tag in ("failure", "error", "skipped")]
-        if not problems:
+        if not problems or problems[0].get("type") == "pytest.xfail":
             result.passed += 1
         elif problems[0].tag == "skipped" and any(tool in name for tool in ON_REQUEST):
             continue

@@ -36,6 +36,10 @@ def test_a_skipped_test_is_counted_where_skipping_is_allowed(tmp_path: Path) -> 
     assert judge(tmp_path, 0, has_report=True, may_skip=True) == Result(skipped=1)
 
 
+def test_a_known_bug_that_fails_as_expected_was_not_skipped(tmp_path: Path) -> None:
+    assert judged(tmp_path, '<testcase><skipped type="pytest.xfail"/></testcase>') == Result(passed=1)
+
+
 def test_a_tool_may_be_skipped_but_not_fail(tmp_path: Path) -> None:
     case = '<testcase classname="ReplicationCostTest" name="a"><{}/></testcase>'
     assert judged(tmp_path, case.format("skipped")) == Result()

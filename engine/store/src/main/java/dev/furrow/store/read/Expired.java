@@ -123,7 +123,7 @@ public record Expired(long from, long before, long settledAt, long knownAt, long
   /** They count as they stood when they were noted, unless a later load hides them all. */
   public Seen seenBy(Sight sight, Table table, boolean isView) {
     long asOf = sight.acceptedBy();
-    if (asOf < firstAt || (firstAt != UNDATED && isReloadedFrom(from, table, sight))) {
+    if (sight.importsBy() < firstAt || (firstAt != UNDATED && isReloadedFrom(from, table, sight))) {
       return Seen.NO;
     }
     if (asOf >= knownSince(isView)) {

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -21,6 +22,7 @@ import java.util.concurrent.locks.ReentrantLock;
 final class Cores {
   private static final long FIRST_LOOK_NANOS = Duration.ofNanos(50_000).toNanos();
   private static final long SLOWEST_LOOK_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long SECOND_LOOK_NANOS = Duration.ofMillis(1).toNanos();
   private static final Path THIS_THREAD = Path.of("/proc/thread-self/stat");
   private static final ThreadLocal<Holder> OF_THREAD = ThreadLocal.withInitial(Holder::new);
 
@@ -30,7 +32,13 @@ final class Cores {
     /** Where no system tells, there is no limit. */
     boolean isAsleep() {
       try {
-        return !Files.readString(status).contains(") R ");
+        String state = Files.readString(status);
+        if (state.contains(") S ")) {
+          // A collection puts every thread to sleep. A wait for a disk shows as D.
+          LockSupport.parkNanos(SECOND_LOOK_NANOS);
+          state = Files.readString(status);
+        }
+        return !state.contains(") R ");
       } catch (IOException _) {
         return true;
       }
