@@ -6,15 +6,13 @@
 
 **Cause.** A write with a `Furrow-Deadline` was sent again once its epoch had ended. That shows that it won't be accepted later, but not that it never was.
 
-**Fix.** The node first asks the new primary. Each copy remembers the receipts of its last writes, by deadline, length and checksum. If the write was accepted, its caller gets that receipt.
-It is sent again only if the copy's memory is complete and lacks it, and otherwise gets `outcome_unknown`. Writes without the header now outlast a failover in the same way. `ShardHost.carryOn` is the one place that repeats a write.
+**Fix.** The node sends it again under [the same id](952-client-retry-undoes-correction.md). Writes without the header now outlast a failover too. `ShardHost.carryOn` is the one place that repeats a write.
 
-| Rejected | Why |
+| Failed or rejected | Why |
 |---|---|
+| Ask the new primary, which remembers its last receipts by deadline and checksum | It was built, and cured this case. It knew nothing after a restart or a split, nor of a client's retry, so the ids replaced it. |
 | Never send it again | The client would, after waiting its deadline out. |
-| Store the repeat only if its rows have no equal version since some instant | A caller that writes A, B and A again would lose the last, if that instant is a little early. |
-| Ids of writes in each store | They would be part of every manifest, snapshot and split. It is still the cure for a client's own retry. |
 
-**Test.** `ShardHostTest.aWriteWithADeadlineIsStoredOnceWhetherOrNotItsDeposedPrimaryHadAcceptedIt`.
+**Test.** `ShardHostTest.aWriteWithAnIdIsStoredOnceWhetherOrNotItsDeposedPrimaryHadAcceptedIt`.
 
-**Cost.** A checksum of each HTTP write on each copy, and one call in a failover. A primary of 0.4.0 can't be asked, so during an upgrade such a write gets `outcome_unknown`.
+**Cost.** Until an upgrade from 0.4.0 is finished, writes have no ids, so such a write gets `outcome_unknown`.

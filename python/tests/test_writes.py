@@ -120,6 +120,20 @@ def test_nor_does_one_that_a_proxy_gave_up_on(node: Node, courier: LateCourier) 
     assert courier.node.send(courier.kept).json()["error"]["code"] == "expired"
 
 
+def test_nor_does_the_retry_of_one_that_was_stored(client: furrow.Client, node: Node, courier: LateCourier) -> None:
+    def deliver_and_correct() -> None:
+        assert courier.kept is not None
+        del courier.kept.headers["Furrow-Deadline"]  # On a busy machine it might expire.
+        courier.node.send(courier.kept).raise_for_status()
+        client.ingest("limits@v1", row(201))
+
+    courier.on_keeping = deliver_and_correct
+    with furrow.Client(f"http://127.0.0.1:{courier.server_port}", node.token) as distant:
+        distant.ingest("limits@v1", row(100))
+
+    assert client.read(1, ["limits@v1:amount"])["limits@v1:amount"].value == 201
+
+
 def test_nor_does_an_interrupted_one(client: furrow.Client, node: Node, courier: LateCourier) -> None:
     caller = threading.get_ident()
     courier.on_keeping = lambda: signal.pthread_kill(caller, signal.SIGUSR1)

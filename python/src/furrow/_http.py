@@ -10,6 +10,7 @@ import uuid
 from collections.abc import Callable, Sequence
 from concurrent import futures
 from contextlib import suppress
+from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from functools import partial
 from urllib.parse import quote
@@ -48,6 +49,15 @@ _BESIDE_THE_REGISTRY = re.compile(
 def path(*segments: object) -> str:
     """A path under /v1, in which names stay names whatever they contain."""
     return "/v1/" + "/".join(quote(str(segment), safe="").replace(".", "%2E") for segment in segments)
+
+
+@dataclass
+class _Write:
+    """What the attempts at one write share."""
+
+    id: str = field(default_factory=lambda: str(uuid.uuid4()))
+    failures: list[FurrowError] = field(default_factory=list)
+    begun_after: datetime | None = None
 
 
 class _PerProcess:
@@ -170,13 +180,15 @@ class Connection:
 
         Attempts carry a deadline in the cluster's time, since this machine's clock may be wrong.
         If one goes unanswered, its deadline is waited out, even though another has succeeded.
+        All have one id, so a shard stores only one.
         """
         content = dumps(rows)
-        failures: list[FurrowError] = []
+        write = _Write()
+        failures = write.failures
         for stretch in _WRITE_STRETCHES:
             seconds = stretch * (_WRITE_SECONDS + _WRITE_SECONDS_PER_MIB * len(content) / 2**20)
             try:
-                return self._write_within(seconds, target, content, failures)
+                return self._write_within(seconds, target, content, write)
             except FurrowError as error:
                 if error.code not in _PASSING:
                     raise
@@ -185,14 +197,18 @@ class Connection:
                     break
         raise _most_telling(failures)
 
-    def _write_within(self, seconds: float, target: str, content: bytes, failures: list[FurrowError]) -> Json:
-        deadline = self._time_in(seconds)
+    def _write_within(self, seconds: float, target: str, content: bytes, write: _Write) -> Json:
+        now, slowdown = self._clock()
+        deadline = now + timedelta(seconds=seconds / slowdown)
         passes_at = time.monotonic() + seconds
-        header = {"Furrow-Deadline": deadline.isoformat()}
+        write.begun_after = write.begun_after or now
+        headers = {"Furrow-Deadline": deadline.isoformat(), "Furrow-Write-Id": write.id}
+        retry = {"Furrow-Retry-Since": write.begun_after.isoformat()}
+        failures = write.failures
         earlier = len(failures)
         try:
             try:
-                receipt: Json = self._attempts("POST", target, content, header, failures).json()
+                receipt: Json = self._attempts("POST", target, content, headers, failures, in_doubt=retry).json()
                 return receipt
             finally:
                 if any(failure.code == "outcome_unknown" for failure in failures[earlier:]):
@@ -213,8 +229,12 @@ class Connection:
 
     def _time_in(self, seconds: float, retry_for: float = 30) -> datetime:
         """The cluster's time after that much real time."""
+        now, slowdown = self._clock(retry_for)
+        return now + timedelta(seconds=seconds / slowdown)
+
+    def _clock(self, retry_for: float = 30) -> tuple[datetime, int]:
         now = loads(self.send("GET", path("time"), None, retry_for=retry_for).content)
-        return datetime.fromisoformat(now["time"]) + timedelta(seconds=seconds / now["slowdown"])
+        return datetime.fromisoformat(now["time"]), now["slowdown"]
 
     def _attempts(
         self,
@@ -227,8 +247,9 @@ class Connection:
         wait: float = 60,
         retry_for: float = 30,
         lookup: bool = False,
+        in_doubt: dict[str, str] | None = None,
     ) -> httpx.Response:
-        """Adds each attempt that fails to `failures`."""
+        """Adds each attempt that fails to `failures`. Once one may have landed, `in_doubt` is sent too."""
         headers = {
             "Content-Type": "application/json",
             "Idempotency-Key": str(uuid.uuid4()),
@@ -254,6 +275,8 @@ class Connection:
                             raise _most_telling(failures)
                         break
                     retries_paid += 1
+                if in_doubt and any(failure.code == "outcome_unknown" for failure in failures):
+                    headers = headers | in_doubt
                 began = time.monotonic()
                 call = partial(
                     own.http.request, method, url + target, content=content, headers=headers, timeout=timeout

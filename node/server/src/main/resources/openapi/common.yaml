@@ -99,6 +99,16 @@ components:
       in: header
       description: No row or change is accepted later than this, by the cluster's time, which `GET /v1/time` gives.
       schema: {$ref: '#/components/schemas/Time'}
+    WriteId:
+      name: Furrow-Write-Id
+      in: header
+      description: The same in all attempts at one write, and in no other. Only one of them is stored.
+      schema: {type: string}
+    RetrySince:
+      name: Furrow-Retry-Since
+      in: header
+      description: In a retry, the cluster's time before the first attempt. A shard that has forgotten writes as old stores nothing.
+      schema: {$ref: '#/components/schemas/Time'}
   responses:
     Error:
       description: The call failed. After 429 or 503, retry as `Furrow-Retry` says.

@@ -5,7 +5,7 @@ paths:
       tags: [Ingest]
       summary: Stream events into a source
       security: [{token: [writer]}]
-      parameters: [{name: name, in: path, required: true, schema: {type: string}}, {$ref: '#/components/parameters/Deadline'}]
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}, {$ref: '#/components/parameters/Deadline'}, {$ref: '#/components/parameters/WriteId'}, {$ref: '#/components/parameters/RetrySince'}]
       requestBody: {$ref: '#/components/requestBodies/Rows'}
       responses:
         '200':
@@ -17,7 +17,7 @@ paths:
       tags: [Ingest]
       summary: Stream rows into a stored view
       security: [{token: [writer]}]
-      parameters: [{name: name, in: path, required: true, schema: {type: string}}, {$ref: '#/components/parameters/Deadline'}]
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}, {$ref: '#/components/parameters/Deadline'}, {$ref: '#/components/parameters/WriteId'}, {$ref: '#/components/parameters/RetrySince'}]
       requestBody: {$ref: '#/components/requestBodies/Rows'}
       responses:
         '200':
@@ -214,7 +214,7 @@ paths:
       tags: [Ingest]
       summary: Stage rows, invisibly
       security: [{token: [writer]}]
-      parameters: [{name: id, in: path, required: true, schema: {type: integer}}, {$ref: '#/components/parameters/Deadline'}]
+      parameters: [{name: id, in: path, required: true, schema: {type: integer}}, {$ref: '#/components/parameters/Deadline'}, {$ref: '#/components/parameters/WriteId'}, {$ref: '#/components/parameters/RetrySince'}]
       requestBody: {$ref: '#/components/requestBodies/Rows'}
       responses:
         '200':

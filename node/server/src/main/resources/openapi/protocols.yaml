@@ -51,7 +51,7 @@ paths:
       tags: [Feast]
       summary: Push a data frame
       security: [{token: [writer]}]
-      parameters: [{$ref: '#/components/parameters/Deadline'}]
+      parameters: [{$ref: '#/components/parameters/Deadline'}, {$ref: '#/components/parameters/WriteId'}, {$ref: '#/components/parameters/RetrySince'}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Push'}}}}
       responses:
         '200':
@@ -63,7 +63,7 @@ paths:
       tags: [Feast]
       summary: Write a data frame
       security: [{token: [writer]}]
-      parameters: [{$ref: '#/components/parameters/Deadline'}]
+      parameters: [{$ref: '#/components/parameters/Deadline'}, {$ref: '#/components/parameters/WriteId'}, {$ref: '#/components/parameters/RetrySince'}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Push'}}}}
       responses:
         '200':

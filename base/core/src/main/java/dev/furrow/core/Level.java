@@ -24,6 +24,7 @@ public enum Level {
    * Release 0.5.0. A definition says what its topic is, and doubts of order are stored. Gaps mark
    * past their range. A stream's lag counts behind {@code ago}. A move may name the state that it
    * starts from. A recovery from one disk awaits confirmation. A call's entities share an instant.
+   * An HTTP write has an id.
    */
   V0_5(5);
 

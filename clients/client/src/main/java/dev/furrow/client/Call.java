@@ -11,6 +11,7 @@ import java.net.ConnectException;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * down for one that is not. If it can't, a lookup ends and any other call waits.
  */
 final class Call {
+  static final String DEADLINE = "furrow-deadline";
   static final String CLOSED = "the client was closed";
 
   private static final long FIRST_PAUSE = MILLISECONDS.toNanos(10);
@@ -49,7 +51,7 @@ final class Call {
   private final Request request;
   private final long startedAt = System.nanoTime();
   private final long deadline;
-  private final long storeBy;
+  private final Map<String, String> headers;
   private final @Nullable Endpoint askFirst;
   private final List<Attempt> pending = new ArrayList<>(2);
   private List<Endpoint> untried = List.of();
@@ -72,13 +74,13 @@ final class Call {
       Loop loop,
       Request request,
       long timeoutNanos,
-      long storeBy,
+      Map<String, String> headers,
       @Nullable Endpoint askFirst) {
     this.dispatcher = dispatcher;
     this.loop = loop;
     this.request = request;
     this.deadline = startedAt + timeoutNanos;
-    this.storeBy = storeBy;
+    this.headers = headers;
     this.askFirst = askFirst;
   }
 
@@ -354,8 +356,8 @@ final class Call {
     }
 
     @Override
-    public long storeBy() {
-      return storeBy;
+    public Map<String, String> headers() {
+      return headers;
     }
 
     @Override

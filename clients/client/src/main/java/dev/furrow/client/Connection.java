@@ -2,7 +2,6 @@ package dev.furrow.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.furrow.core.Times;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -26,7 +25,6 @@ import java.util.concurrent.ThreadLocalRandom;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach exceptionCaught or channelInactive.
 final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
-  private static final AsciiString DEADLINE = AsciiString.cached("furrow-deadline");
   private static final AsciiString TIMEOUT = AsciiString.cached("furrow-timeout");
   private static final AsciiString REQUEST_ID = AsciiString.cached("furrow-request-id");
 
@@ -76,7 +74,6 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
 
   private FullHttpRequest encode(Exchange exchange) {
     Request request = exchange.request();
-    long storeBy = exchange.storeBy();
     byte[] body = request.body().bytes();
     FullHttpRequest http =
         new DefaultFullHttpRequest(
@@ -97,9 +94,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     if (request.idempotencyKey() != null) {
       http.headers().add(IDEMPOTENCY_KEY, request.idempotencyKey());
     }
-    if (storeBy != Times.NEVER) {
-      http.headers().add(DEADLINE, Times.format(storeBy));
-    }
+    exchange.headers().forEach(http.headers()::add);
     return http;
   }
 

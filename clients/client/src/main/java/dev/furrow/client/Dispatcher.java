@@ -2,7 +2,6 @@ package dev.furrow.client;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Times;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
@@ -12,6 +11,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -75,10 +75,11 @@ final class Dispatcher implements AutoCloseable {
     if (request.changesRegistry()) {
       return new RegistryChange(this, time, request, timeout).start();
     }
-    return call(request, timeout, Times.NEVER, null).result;
+    return call(request, timeout, Map.of(), null).result;
   }
 
-  Call call(Request request, Duration timeout, long storeBy, @Nullable URI askFirst) {
+  Call call(
+      Request request, Duration timeout, Map<String, String> headers, @Nullable URI askFirst) {
     Loop loop = loopFor(request);
     Call call =
         new Call(
@@ -86,7 +87,7 @@ final class Dispatcher implements AutoCloseable {
             loop,
             request,
             timeout.toNanos(),
-            storeBy,
+            headers,
             askFirst == null ? null : router.endpoint(askFirst));
     loop.submit(call);
     return call;
@@ -117,7 +118,7 @@ final class Dispatcher implements AutoCloseable {
   }
 
   CompletableFuture<Topology> refreshTopology() {
-    return call(Request.get("/v1/topology"), config.timeout(), Times.NEVER, null)
+    return call(Request.get("/v1/topology"), config.timeout(), Map.of(), null)
         .result
         .thenApply(
             response -> {

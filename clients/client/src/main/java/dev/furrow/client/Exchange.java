@@ -1,11 +1,13 @@
 package dev.furrow.client;
 
+import java.util.Map;
+
 /** One request to one node. All of its methods run on one event loop. */
 interface Exchange {
   Request request();
 
-  /** The cluster's time after which the request's rows must not be stored, or {@code NEVER}. */
-  long storeBy();
+  /** Those that differ between attempts or sendings of one request, such as a deadline. */
+  Map<String, String> headers();
 
   /** How much longer the caller waits. */
   long nanosLeft();

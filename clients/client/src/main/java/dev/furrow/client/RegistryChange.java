@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.furrow.client.ClusterTime.Sample;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Times;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 
@@ -71,7 +73,9 @@ final class RegistryChange {
     long span = Math.min(allowance, left());
     long deadline = now.timeIn(span);
     long passesAt = System.nanoTime() + span;
-    Call call = dispatcher.call(request, Duration.ofNanos(left()), deadline, null);
+    Call call =
+        dispatcher.call(
+            request, Duration.ofNanos(left()), Map.of(Call.DEADLINE, Times.format(deadline)), null);
     call.result.whenComplete(
         (response, failure) -> {
           if (call.leftInDoubt()) {

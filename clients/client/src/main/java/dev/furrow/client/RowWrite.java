@@ -8,8 +8,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.furrow.client.ClusterTime.Sample;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Times;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Attempts carry a deadline in the cluster's time, after which no copy stores them. If one goes
  * unanswered, the next goes to a node that has just shown itself to be working, and the write ends
- * only when that deadline has passed.
+ * only when that deadline has passed. All attempts have one id, so a shard stores only one.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every path ends in the result.
 final class RowWrite {
@@ -43,6 +47,11 @@ final class RowWrite {
   private final ClusterTime time;
   private final Request request;
   private final long giveUpAt;
+  private final String id = UUID.randomUUID().toString();
+
+  /** The cluster's time before the first attempt. */
+  private long begunAfter;
+
   private long allowance;
   private int deadlines;
   private int retries;
@@ -64,6 +73,7 @@ final class RowWrite {
         .whenComplete(
             (now, failure) -> {
               if (failure == null) {
+                begunAfter = now.time();
                 attempt(nextDeadline(now), null);
               } else if (failure instanceof TimeoutException) {
                 fail(noNodeInTime());
@@ -81,7 +91,13 @@ final class RowWrite {
   }
 
   private void attempt(Deadline deadline, @Nullable URI node) {
-    Call call = dispatcher.call(request, Duration.ofNanos(left()), deadline.time(), node);
+    Map<String, String> headers = new HashMap<>();
+    headers.put(Call.DEADLINE, Times.format(deadline.time()));
+    headers.put("furrow-write-id", id);
+    if (inDoubt != null) {
+      headers.put("furrow-retry-since", Times.format(begunAfter));
+    }
+    Call call = dispatcher.call(request, Duration.ofNanos(left()), headers, node);
     call.result.whenComplete(
         (response, failure) -> {
           if (call.leftInDoubt()) {

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
@@ -45,6 +46,9 @@ final class FakeNode implements AutoCloseable {
 
   /** Every request but probes and those for the topology and the time. */
   final List<Received> received = new CopyOnWriteArrayList<>();
+
+  /** How many of those, and of the questions for the time, came while it was frozen. */
+  final AtomicInteger heldUp = new AtomicInteger();
 
   volatile Function<Received, Reply> answers = request -> new Reply(200, "{}");
   volatile String topology = "{\"shards\":0,\"nodes\":[],\"placement\":[]}";
@@ -101,6 +105,9 @@ final class FakeNode implements AutoCloseable {
       boolean housekeeping = List.of("/ready", "/v1/topology", "/v1/time").contains(request.path());
       if (!housekeeping) {
         received.add(request);
+      }
+      if (!awake.isDone() && (!housekeeping || request.path().equals("/v1/time"))) {
+        heldUp.incrementAndGet();
       }
       awake.join();
       Reply reply = housekeeping ? housekeep(request) : answers.apply(request);

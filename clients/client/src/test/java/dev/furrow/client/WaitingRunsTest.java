@@ -3,8 +3,8 @@ package dev.furrow.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.Times;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class WaitingRunsTest {
@@ -66,8 +66,8 @@ class WaitingRunsTest {
     }
 
     @Override
-    public long storeBy() {
-      return Times.NEVER;
+    public Map<String, String> headers() {
+      return Map.of();
     }
 
     @Override

@@ -1,15 +1,37 @@
 package dev.furrow.replication;
 
+import dev.furrow.core.Bytes;
+
 /**
  * The answer to a write that reached the shard's log.
  *
- * @param acceptedAt the time of the cut that accepted it
+ * @param acceptedAt the time of the cut that accepted it, or the attempt at it that was stored
  * @param applied false if the store turned it down: its deadline had passed, its load was sealed, a
  *     mark did not start at its lane's next offset, or a replay was overtaken
  * @param hiddenRows its streamed rows that a load, import or patch keeps from every read
+ * @param inDoubt it was turned down since an earlier attempt may be stored; {@link Shards#write}
+ *     fails then
  */
-public record Receipt(long acceptedAt, boolean applied, int hiddenRows) {
+public record Receipt(long acceptedAt, boolean applied, int hiddenRows, boolean inDoubt) {
+  private static final int APPLIED = 1;
+  private static final int IN_DOUBT = 2;
+
+  public Receipt(long acceptedAt, boolean applied, int hiddenRows) {
+    this(acceptedAt, applied, hiddenRows, false);
+  }
+
   public Receipt(long acceptedAt, boolean applied) {
     this(acceptedAt, applied, 0);
+  }
+
+  public Bytes.Writer writeTo(Bytes.Writer out) {
+    int outcome = (applied ? APPLIED : 0) | (inDoubt ? IN_DOUBT : 0);
+    return out.int64(acceptedAt).int8(outcome).varint(hiddenRows);
+  }
+
+  public static Receipt readFrom(Bytes.Reader in) {
+    long acceptedAt = in.int64();
+    int outcome = in.int8();
+    return new Receipt(acceptedAt, outcome == APPLIED, in.count(), outcome == IN_DOUBT);
   }
 }

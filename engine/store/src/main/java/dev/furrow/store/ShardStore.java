@@ -36,10 +36,13 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
    * @param position greater than any applied before
    * @param acceptedAt after {@link #readableAt()}, and not before the previous entry's
    * @return false if nothing was stored: the entry's load is unknown or was sealed before {@code
-   *     acceptedAt}, a mark does not start at its lane's next offset, or a {@linkplain
-   *     ShardWrite.Replay replay} was overtaken
+   *     acceptedAt}, a mark does not start at its lane's next offset, a {@linkplain
+   *     ShardWrite.Replay replay} was overtaken, or an {@link #earlierAttempt} may be stored
    */
   boolean apply(long position, long acceptedAt, ShardWrite write);
+
+  /** For the writer, about the entry that it has just applied in vain. */
+  EarlierAttempt earlierAttempt(ShardWrite write, long acceptedAt);
 
   /** Declares that every entry accepted at or before {@code time} is applied. Never waits. */
   void advance(long time);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param replay null unless a replay of rejects wrote it
  * @param rejectMarks rows that put or retract {@link RejectMark}s
  * @param riders for other tables, each at most once
+ * @param id null unless its sender may repeat it, with no offset to tell that by
  */
 public record ShardWrite(
     int tableId,
@@ -29,7 +30,8 @@ public record ShardWrite(
     int fieldsKnown,
     @Nullable Replay replay,
     RowBatch rejectMarks,
-    List<Rider> riders) {
+    List<Rider> riders,
+    @Nullable WriteId id) {
   /** The progress of a stream that has no rows for the shard. */
   public record Rider(int tableId, List<Mark> marks) {}
 
@@ -41,6 +43,9 @@ public record ShardWrite(
    * @param notes rows of the table {@link TableSchema#REPLAYED_ID}
    */
   public record Replay(long readAt, RowBatch notes) {}
+
+  /** An {@link #id}, and then a write in any other version. */
+  private static final int WITH_ID = 32;
 
   private static final int VERSION = 7;
 
@@ -66,7 +71,7 @@ public record ShardWrite(
   }
 
   public ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> marks) {
-    this(tableId, loadId, rows, marks, Times.NEVER, 0, null, RowBatch.EMPTY, List.of());
+    this(tableId, loadId, rows, marks, Times.NEVER, 0, null, RowBatch.EMPTY, List.of(), null);
   }
 
   public static ShardWrite streamed(int tableId, RowBatch rows, List<Mark> marks) {
@@ -79,7 +84,12 @@ public record ShardWrite(
 
   public ShardWrite withDeadline(long time) {
     return new ShardWrite(
-        tableId, loadId, rows, marks, time, fieldsKnown, replay, rejectMarks, riders);
+        tableId, loadId, rows, marks, time, fieldsKnown, replay, rejectMarks, riders, id);
+  }
+
+  public ShardWrite withId(@Nullable WriteId given) {
+    return new ShardWrite(
+        tableId, loadId, rows, marks, deadline, fieldsKnown, replay, rejectMarks, riders, given);
   }
 
   /** For rows that were read by this definition. */
@@ -93,22 +103,23 @@ public record ShardWrite(
         schema.fields().size(),
         replay,
         rejectMarks,
-        riders);
+        riders,
+        id);
   }
 
   public ShardWrite by(Replay writer) {
     return new ShardWrite(
-        tableId, loadId, rows, marks, deadline, fieldsKnown, writer, rejectMarks, riders);
+        tableId, loadId, rows, marks, deadline, fieldsKnown, writer, rejectMarks, riders, id);
   }
 
   public ShardWrite marking(RowBatch changes) {
     return new ShardWrite(
-        tableId, loadId, rows, marks, deadline, fieldsKnown, replay, changes, riders);
+        tableId, loadId, rows, marks, deadline, fieldsKnown, replay, changes, riders, id);
   }
 
   public ShardWrite carrying(List<Rider> others) {
     return new ShardWrite(
-        tableId, loadId, rows, marks, deadline, fieldsKnown, replay, rejectMarks, others);
+        tableId, loadId, rows, marks, deadline, fieldsKnown, replay, rejectMarks, others, id);
   }
 
   /** A child's part of a write to its parent. Each child gets all marks, and all rejects. */
@@ -122,7 +133,8 @@ public record ShardWrite(
         fieldsKnown,
         replay == null ? null : new Replay(replay.readAt(), replay.notes().within(hashes)),
         rejectMarks.within(hashes),
-        riders);
+        riders,
+        id);
   }
 
   /** Its marks still advance. A load's rows stay, since they are counted when it is published. */
@@ -138,7 +150,8 @@ public record ShardWrite(
             fieldsKnown,
             replay,
             rejectMarks,
-            riders);
+            riders,
+            id);
   }
 
   /** What takes the place of a write that came too late. */
@@ -148,7 +161,10 @@ public record ShardWrite(
 
   public byte[] encode() {
     Bytes.Writer out =
-        new Bytes.Writer(36 * (marks.size() + riders.size()) + RowCodec.likelySize(rows));
+        new Bytes.Writer(36 * (1 + marks.size() + riders.size()) + RowCodec.likelySize(rows));
+    if (id != null) {
+      id.writeTo(out.int8(WITH_ID));
+    }
     if (replay != null || rejectMarks.size() > 0 || !riders.isEmpty()) {
       out.int8(VERSION)
           .varint(fieldsKnown)
@@ -179,9 +195,12 @@ public record ShardWrite(
   }
 
   public static ShardWrite decode(byte[] bytes) {
-    int version =
-        bytes.length > 0 && bytes[0] >= FIRST_VERSION ? Math.min(bytes[0], VERSION) : VERSION;
-    Bytes.Reader in = new Bytes.Reader(bytes).expectVersion(version, "a shard write");
+    Bytes.Reader in = new Bytes.Reader(bytes);
+    boolean hasId = bytes.length > 0 && bytes[0] == WITH_ID;
+    WriteId id = hasId ? WriteId.readFrom(in.expectVersion(WITH_ID, "a shard write")) : null;
+    int first = in.remaining() > 0 ? bytes[bytes.length - in.remaining()] : VERSION;
+    int version = first >= FIRST_VERSION ? Math.min(first, VERSION) : VERSION;
+    in.expectVersion(version, "a shard write");
     int fieldsKnown = version >= FOURTH_VERSION ? in.count() : 0;
     RowBatch rejectMarks = version >= SIXTH_VERSION ? RowBatch.decode(in.sized()) : RowBatch.EMPTY;
     boolean isReplay = version >= SIXTH_VERSION ? in.int8() != 0 : version == FIFTH_VERSION;
@@ -203,7 +222,8 @@ public record ShardWrite(
         fieldsKnown,
         replay,
         rejectMarks,
-        riders);
+        riders,
+        id);
   }
 
   private static List<Mark> readMarks(int version, Bytes.Reader in) {

@@ -30,7 +30,6 @@ final class Peers {
   static final MessageType LEASE_RENEW = new MessageType(41, Lane.BULK);
   static final MessageType LEASE_AT = new MessageType(46, Lane.DATA);
   static final MessageType LEASE_SCRUB = new MessageType(47, Lane.BULK);
-  static final MessageType INQUIRY = new MessageType(52, Lane.DATA);
 
   private static final int CALL_VERSION = 1;
 

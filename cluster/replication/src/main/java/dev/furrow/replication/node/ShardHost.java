@@ -11,6 +11,7 @@ import dev.furrow.core.StreamBeat;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.core.rows.WriteId;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.replication.AcceptedLog;
@@ -44,7 +45,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -107,11 +107,6 @@ public final class ShardHost implements Shards, AutoCloseable {
   private final Replicas replicas;
   private final WriteRouter router;
   private final Detours detours;
-  private final Inquiries inquiries;
-
-  /** A receipt can come before its cut does, and a later write must not be taken for that one. */
-  private final AtomicLong newestReceipt = new AtomicLong();
-
   private final ReadWaiters readers;
   private final Map<Integer, StoreFolder> folders = new ConcurrentHashMap<>();
   private final ShardBudget queuedStreamed;
@@ -149,7 +144,6 @@ public final class ShardHost implements Shards, AutoCloseable {
     auditor = new Auditor(peers, folders, lender, options.auditInterval());
     router = new WriteRouter(peers, this::attempt, turns);
     detours = new Detours(peers);
-    inquiries = new Inquiries(peers);
     readers = new ReadWaiters(peers, this::local);
     jobs = new Jobs(turns, readers::check);
     Path walFolder = DataPlace.LOG.in(dataFolder);
@@ -183,7 +177,6 @@ public final class ShardHost implements Shards, AutoCloseable {
       peers.answer(kind.messageType(), request -> onForwardedWrite(kind, request));
     }
     detours.listen();
-    inquiries.listen(this, folders);
     lender.listen();
     auditor.listen();
   }
@@ -292,36 +285,36 @@ public final class ShardHost implements Shards, AutoCloseable {
       return refuseForWaiting(shard);
     }
     Executor way = HELD_WRITES.isBound() ? HELD_WRITES.get()::add : turns::handOver;
-    long sentAfter = Math.max(peers.time(), newestReceipt.get());
-    long deadline = write.deadline();
+    WriteId asRetry = write.id() instanceof WriteId id ? id.retriedSince(peers.time()) : null;
     return this.<Receipt>ask(way, caller -> router.write(shard, kind, payload, caller))
         .whenComplete((_, _) -> queued.add(shard, -weight))
+        .thenApply(receipt -> requireCertain(shard, receipt))
         .exceptionallyCompose(
-            failure -> carryOn(shard, payload, deadline, sentAfter, FurrowException.of(failure)))
-        .thenApply(
-            receipt -> {
-              newestReceipt.accumulateAndGet(receipt.acceptedAt(), Math::max);
-              return receipt;
-            });
+            failure -> carryOn(shard, payload, asRetry, FurrowException.of(failure)));
   }
 
-  /** Sends a failed write again, but only once it is known that no cut has accepted it or will. */
+  private static Receipt requireCertain(int shard, Receipt receipt) {
+    if (receipt.inDoubt()) {
+      throw new FurrowException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "shard %d no longer remembers whether it stored an earlier attempt; check that the rows are still right, and send them as a new write"
+              .formatted(shard));
+    }
+    return receipt;
+  }
+
+  /** Sends a failed write again if it was not stored, or if its id keeps it from counting twice. */
   private CompletableFuture<Receipt> carryOn(
-      int shard, byte[] payload, long deadline, long sentAfter, FurrowException failure) {
+      int shard, byte[] payload, @Nullable WriteId asRetry, FurrowException failure) {
     if (failure.code() == ErrorCode.UNAVAILABLE && peers.hasSplit(shard)) {
       return DividedWrite.send(this, peers.catalog().shardMap(), shard, ShardWrite.decode(payload));
     }
-    if (!(failure instanceof SupersededException) || deadline == Times.NEVER) {
+    if (!(failure instanceof SupersededException) || asRetry == null) {
       return CompletableFuture.failedFuture(failure);
     }
-    return inquiries
-        .ask(shard, RecentReceipts.Fingerprint.of(deadline, payload), sentAfter)
-        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure))
-        .thenCompose(
-            found ->
-                found
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> write(shard, ShardWrite.decode(payload))));
+    // A refusal of the second attempt says nothing about the first.
+    return write(shard, ShardWrite.decode(payload).withId(asRetry))
+        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 
   /** Watermarks and Furrow's own tables may use the reserve. */
@@ -338,12 +331,12 @@ public final class ShardHost implements Shards, AutoCloseable {
     }
     Bytes.Writer request =
         Peers.body(payload.length).varint(shard).varint(epoch.epoch()).sized(payload);
-    return detours.write(epoch.primary(), kind, request).thenApply(Inquiries::decode);
+    return detours.write(epoch.primary(), kind, request).thenApply(Receipt::readFrom);
   }
 
   private CompletableFuture<Bytes.Writer> onForwardedWrite(WriteKind kind, Bytes.Reader request) {
     return writeAsPrimary(request.count(), request.count(), kind, request.sized())
-        .thenApply(Inquiries::encode);
+        .thenApply(receipt -> receipt.writeTo(Peers.body(0)));
   }
 
   private CompletableFuture<Receipt> writeAsPrimary(

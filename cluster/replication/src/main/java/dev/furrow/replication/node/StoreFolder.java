@@ -7,13 +7,13 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.ShardMap;
-import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Seed;
 import dev.furrow.replication.protocol.CopyStore;
 import dev.furrow.replication.wal.Disk;
 import dev.furrow.store.CorruptStoreException;
+import dev.furrow.store.EarlierAttempt;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.Heritage;
 import dev.furrow.store.Heritage.Birth;
@@ -63,7 +63,6 @@ final class StoreFolder implements CopyStore {
   private final class Generation {
     final Path path;
     final ShardStore store;
-    final RecentReceipts receipts;
     volatile boolean damaged;
     volatile boolean mustReopen;
     volatile CompletableFuture<?> flush = CompletableFuture.completedFuture(null);
@@ -84,7 +83,6 @@ final class StoreFolder implements CopyStore {
                   Rounds.of(shard),
                   heritage,
                   cause -> condemn(cause.getMessage()));
-      receipts = new RecentReceipts(store.readableAt());
     }
 
     void condemn(String why) {
@@ -161,14 +159,6 @@ final class StoreFolder implements CopyStore {
     if (generation != null && generation.store == store) {
       generation.condemn(why);
     }
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  RecentReceipts receiptsOf(ShardStore store) {
-    if (serving instanceof Generation generation && generation.store == store) {
-      return generation.receipts;
-    }
-    throw FurrowException.unavailable("this copy of shard " + shard + " has just been replaced");
   }
 
   CompletableFuture<Snapshot> snapshotAt(long time) {
@@ -262,12 +252,15 @@ final class StoreFolder implements CopyStore {
       ShardStore store = generation.store;
       long hiddenBefore = store.hiddenRows(write.tableId());
       boolean stored = store.apply(position, acceptedAt, inTime ? write : write.emptied());
-      int hidden = (int) (store.hiddenRows(write.tableId()) - hiddenBefore);
-      Receipt receipt = new Receipt(acceptedAt, stored && inTime, hidden);
-      if (write.deadline() != Times.NEVER) {
-        generation.receipts.add(RecentReceipts.Fingerprint.of(write.deadline(), payload), receipt);
+      if (stored && inTime) {
+        return new Receipt(
+            acceptedAt, true, (int) (store.hiddenRows(write.tableId()) - hiddenBefore));
       }
-      return receipt;
+      return switch (store.earlierAttempt(write, acceptedAt)) {
+        case EarlierAttempt.Stored(long at, int hiddenRows) -> new Receipt(at, true, hiddenRows);
+        case EarlierAttempt.Forgotten _ -> new Receipt(acceptedAt, false, 0, true);
+        case EarlierAttempt.None _ -> new Receipt(acceptedAt, false);
+      };
     } catch (RuntimeException | Error e) {
       // Only a refusal promises that nothing was stored. Otherwise go back to the last flush.
       generation.mustReopen = !(e instanceof FurrowException refusal && refusal.code().retryable());

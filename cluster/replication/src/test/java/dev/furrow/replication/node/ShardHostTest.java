@@ -19,6 +19,7 @@ import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.WriteId;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
@@ -48,6 +49,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -658,17 +660,16 @@ class ShardHostTest {
   }
 
   @Test
-  void aWriteWithADeadlineIsStoredOnceWhetherOrNotItsDeposedPrimaryHadAcceptedIt()
-      throws IOException {
+  void aWriteWithAnIdIsStoredOnceWhetherOrNotItsDeposedPrimaryHadAcceptedIt() throws IOException {
     cluster.found(1, 3, "a", "b", "c", "d");
     write("d", 10);
     cluster.deaf.add("a");
-    CompletableFuture<Receipt> accepted = sendWithDeadline("d");
+    CompletableFuture<Receipt> accepted = sendWithId("d");
     await().atMost(PATIENCE).until(() -> amountsAt("b", cluster.time()).size() == 20);
     long deposedAfter = cluster.time();
     cluster.deaf.add("d");
     cluster.makePrimary(0, "b");
-    CompletableFuture<Receipt> cutOff = sendWithDeadline("d");
+    CompletableFuture<Receipt> cutOff = sendWithId("d");
     Futures.await(cluster.host("d").logEnd());
 
     cluster.deaf.remove("d");
@@ -678,9 +679,29 @@ class ShardHostTest {
     assertHoldEverything("b");
   }
 
-  private CompletableFuture<Receipt> sendWithDeadline(String node) {
+  private CompletableFuture<Receipt> sendWithId(String node) {
     ShardWrite write = ShardWrite.streamed(TABLE, nextRows(10), List.of());
-    return cluster.host(node).write(0, write.withDeadline(cluster.time() + Times.MINUTE));
+    return cluster.host(node).write(0, write.withId(WriteId.first(UUID.randomUUID())));
+  }
+
+  @Test
+  void aRetryAfterASplitGetsTheFirstReceiptOrAdmitsToNotKnowing() throws IOException {
+    cluster.found(1, 3, "a", "b", "c");
+    WriteId id = WriteId.first(UUID.randomUUID());
+    WriteId again = id.retriedSince(cluster.time());
+    ShardWrite write = ShardWrite.streamed(TABLE, nextRows(50), List.of());
+    Receipt first = Futures.await(cluster.host("a").write(0, write.withId(id)));
+    splitTheShard();
+
+    assertThat(Futures.await(cluster.host("b").write(0, write.withId(again)))).isEqualTo(first);
+    WriteId ancient = new WriteId(UUID.randomUUID(), cluster.time() - Times.HOUR);
+    assertThat(
+            cluster
+                .host("b")
+                .write(0, write.withId(ancient))
+                .handle((_, why) -> FurrowException.of(why).code())
+                .join())
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

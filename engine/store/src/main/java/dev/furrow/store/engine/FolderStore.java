@@ -10,6 +10,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.ArchivedRuns;
+import dev.furrow.store.EarlierAttempt;
 import dev.furrow.store.Heritage;
 import dev.furrow.store.LanePosition;
 import dev.furrow.store.LoadComparison;
@@ -166,6 +167,11 @@ public final class FolderStore implements ShardStore {
     dropSiblingsCounts();
     storage.flushIfFull();
     return stored;
+  }
+
+  @Override
+  public EarlierAttempt earlierAttempt(ShardWrite write, long acceptedAt) {
+    return applier.earlierAttempt(write, acceptedAt);
   }
 
   private void dropSiblingsCounts() {

@@ -43,7 +43,7 @@ public record Manifest(
     PurgeMark purge) {
   static final Manifest EMPTY =
       new Manifest(
-          new State(Progress.START, List.of(), Map.of(), Map.of()), 0, List.of(), List.of());
+          new State(Progress.START, List.of(), Map.of(), Map.of(), null), 0, List.of(), List.of());
   private static final int WITHOUT_SPILLS = 2;
   private static final int VERSION = 3;
   private static final FileSet.File NO_SIDECAR = new FileSet.File("", 0);
@@ -76,12 +76,18 @@ public record Manifest(
       @Nullable SpillFile spill,
       Map<StringDictionary, StringDictionary.State> dictionaries) {}
 
-  /** What a save or a flush keeps along with its rows. */
+  /**
+   * What a save or a flush keeps along with its rows.
+   *
+   * @param recentWrites their ids, if any had one
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record State(
       Progress progress,
       List<StreamState> streams,
       Map<Integer, Long> hiddenRows,
-      Map<Long, Long> rowsWhileSealed) {
+      Map<Long, Long> rowsWhileSealed,
+      byte @Nullable [] recentWrites) {
     public State {
       rowsWhileSealed = rowsWhileSealed == null ? Map.of() : rowsWhileSealed;
     }

@@ -40,27 +40,30 @@ final class HiddenCounts {
   }
 
   void count(Table table, RowBatch rows, long acceptedAt) {
-    LoadIndex index = table.loads(loads);
-    List<LoadState> sealed = index.sealedOwnersAt(acceptedAt);
-    if (!index.hasOwners() && !index.hasPatches() && sealed.isEmpty()) {
-      return;
-    }
-    visibility.reset(index, acceptedAt, acceptedAt);
-    BitSet patched = index.hasPatches() ? patched(table, rows, acceptedAt) : new BitSet();
-    int hidden = 0;
-    for (int row = 0; row < rows.size(); row++) {
-      long time = rows.eventTime(row);
-      if (patched.get(row) || visibility.isHidden(null, time)) {
-        hidden++;
-        continue;
-      }
-      for (LoadState load : sealed) {
-        if (load.range().contains(time)) {
+    BitSet hidden = among(table, rows, acceptedAt);
+    for (LoadState load : table.loads(loads).sealedOwnersAt(acceptedAt)) {
+      for (int row = 0; row < rows.size(); row++) {
+        if (!hidden.get(row) && load.range().contains(rows.eventTime(row))) {
           whileSealed.merge(load.id(), 1L, Long::sum);
         }
       }
     }
-    table.hiddenRows.addAndGet(hidden);
+    table.hiddenRows.addAndGet(hidden.cardinality());
+  }
+
+  BitSet among(Table table, RowBatch rows, long acceptedAt) {
+    LoadIndex index = table.loads(loads);
+    if (!index.hasOwners() && !index.hasPatches()) {
+      return new BitSet();
+    }
+    visibility.reset(index, acceptedAt, acceptedAt);
+    BitSet hidden = index.hasPatches() ? patched(table, rows, acceptedAt) : new BitSet();
+    for (int row = 0; row < rows.size(); row++) {
+      if (visibility.isHidden(null, rows.eventTime(row))) {
+        hidden.set(row);
+      }
+    }
+    return hidden;
   }
 
   Map<Long, Long> whileSealed() {

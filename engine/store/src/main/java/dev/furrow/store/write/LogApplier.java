@@ -6,6 +6,8 @@ import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.core.rows.WriteId;
+import dev.furrow.store.EarlierAttempt;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Progress;
 import dev.furrow.store.Rounds;
@@ -51,6 +53,7 @@ public final class LogApplier {
   private final Health health;
   private final Appender appender;
   private final HiddenCounts hidden;
+  private final RecentWrites recent;
   private final Map<Integer, Lanes> streams = new ConcurrentHashMap<>();
   private final Allowance.Share tails;
   private final Allowance.Share others;
@@ -83,6 +86,7 @@ public final class LogApplier {
     others = budget.others.newShare();
     appender = new Appender(budget, tables);
     hidden = new HiddenCounts(state.rowsWhileSealed(), loads, health);
+    recent = new RecentWrites(state.recentWrites());
     lastFrozen = state.progress();
     lastFlush = CompletableFuture.completedFuture(lastFrozen);
     position = lastFrozen.position();
@@ -116,7 +120,12 @@ public final class LogApplier {
     }
     endRoundBy(acceptedAt - 1);
     lastAcceptedAt = acceptedAt;
-    boolean stored = store(acceptedAt, write.without(loads.erased(write.tableId()), acceptedAt));
+    boolean stored =
+        earlierAttempt(write, acceptedAt) instanceof EarlierAttempt.None
+            && store(acceptedAt, write.without(loads.erased(write.tableId()), acceptedAt));
+    if (stored && write.id() instanceof WriteId id) {
+      recent.add(id, acceptedAt);
+    }
     position = newPosition;
     charge();
     if (appender.hasLateRows()) {
@@ -126,6 +135,20 @@ public final class LogApplier {
       var _ = request(appender.wantsFlush());
     }
     return stored;
+  }
+
+  public synchronized EarlierAttempt earlierAttempt(ShardWrite write, long now) {
+    if (write.id() instanceof WriteId id) {
+      long at = recent.acceptanceOf(id, now);
+      if (at != Times.NEVER) {
+        Table table = tables.get(write.tableId());
+        return new EarlierAttempt.Stored(at, hidden.among(table, write.rows(), at).cardinality());
+      }
+      if (recent.mayHaveForgotten(id, now)) {
+        return new EarlierAttempt.Forgotten();
+      }
+    }
+    return new EarlierAttempt.None();
   }
 
   private boolean store(long acceptedAt, ShardWrite write) {
@@ -320,7 +343,12 @@ public final class LogApplier {
         hiddenRows.put(table.id(), table.hiddenRows.get());
       }
     }
-    return new Manifest.State(progress, saved, hiddenRows, new TreeMap<>(hidden.whileSealed()));
+    return new Manifest.State(
+        progress,
+        saved,
+        hiddenRows,
+        new TreeMap<>(hidden.whileSealed()),
+        recent.save(progress.time()));
   }
 
   public void close() {

@@ -30,18 +30,18 @@ public record Deadline(long time, boolean chosen) {
       }
       return deadline;
     }
-    Deadline deadline = new Deadline(parse(given), true);
+    Deadline deadline = new Deadline(parse(HEADER, given), true);
     if (timeline.time() >= deadline.time) {
       throw deadline.missed(timeline.time());
     }
     return deadline;
   }
 
-  private static long parse(String text) {
+  static long parse(String header, String text) {
     try {
       return Times.parse(text);
     } catch (FurrowException e) {
-      throw FurrowException.badInput(HEADER + ": " + e.getMessage());
+      throw FurrowException.badInput(header + ": " + e.getMessage());
     }
   }
 

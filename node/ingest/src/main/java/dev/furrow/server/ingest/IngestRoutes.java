@@ -21,6 +21,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.WriteId;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.replication.Receipt;
@@ -157,13 +158,15 @@ public final class IngestRoutes implements RouteGroup {
               + " has `feed: batch`, so it takes rows only by `furrow load`, `import` or `patch`");
     }
     Deadline deadline = Deadline.of(request, timeline, USUAL_DEADLINE);
+    WriteId id = WriteIds.of(request, timeline);
     return memory.within(
         mostRows,
         table.schema(),
-        () -> store(table, reader, largeBodies.compute(request, body), deadline));
+        () -> store(table, reader, largeBodies.compute(request, body), deadline, id));
   }
 
-  private WriteReply store(Table table, RowReader reader, RowBodies.Rows body, Deadline deadline) {
+  private WriteReply store(
+      Table table, RowReader reader, RowBodies.Rows body, Deadline deadline, @Nullable WriteId id) {
     RowBatch rows = body.batch();
     if (!table.hasFixedEntity() && (reader.hasReadUpdate() || hasUpdate(rows))) {
       throw FurrowException.badInput(RowReader.MAY_MOVE);
@@ -194,8 +197,11 @@ public final class IngestRoutes implements RouteGroup {
             ? List.of(stream.mark(0, watermark))
             : List.of();
     Map<Integer, CompletableFuture<Receipt>> writes =
-        ShardWrites.stream(
-            timeline, shards, table.schema(), asChanges(table, rows), marks, deadline);
+        ShardWrites.start(
+            shards,
+            asChanges(table, rows).splitByShard(timeline.shardMap()),
+            deadline,
+            part -> ShardWrite.streamed(table.id(), part, marks).readBy(table.schema()).withId(id));
     Receipt receipt = ShardWrites.await(timeline, writes.values(), deadline);
     if (!receipt.applied()) {
       throw new FurrowException(

@@ -3,10 +3,8 @@ package dev.furrow.server.ingest;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
-import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
-import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Shards;
 import dev.furrow.timeline.Timeline;
@@ -21,21 +19,6 @@ import java.util.function.Function;
 /** Spreads one batch over its shards, and sums up what became of it. */
 public final class ShardWrites {
   private ShardWrites() {}
-
-  /** Starts a streamed write, with the marks, on each shard that has some of the rows. */
-  public static Map<Integer, CompletableFuture<Receipt>> stream(
-      Timeline timeline,
-      Shards shards,
-      TableSchema schema,
-      RowBatch rows,
-      List<Mark> marks,
-      Deadline deadline) {
-    return start(
-        shards,
-        rows.splitByShard(timeline.shardMap()),
-        deadline,
-        part -> ShardWrite.streamed(schema.id(), part, marks).readBy(schema));
-  }
 
   /** Starts a write on each shard whose part has rows, one after another. */
   public static Map<Integer, CompletableFuture<Receipt>> start(

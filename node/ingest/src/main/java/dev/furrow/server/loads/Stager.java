@@ -13,6 +13,7 @@ import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.core.rows.WriteId;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.replication.Receipt;
@@ -26,6 +27,7 @@ import dev.furrow.server.ingest.RegistryContact;
 import dev.furrow.server.ingest.RowBodies;
 import dev.furrow.server.ingest.RowMemory;
 import dev.furrow.server.ingest.ShardWrites;
+import dev.furrow.server.ingest.WriteIds;
 import dev.furrow.server.ingest.WriteReply;
 import dev.furrow.server.node.Workers;
 import dev.furrow.timeline.Timeline;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a chunk of a load's rows, and writes it to the shards, where it stays invisible. */
 final class Stager {
@@ -99,7 +102,9 @@ final class Stager {
     if (chunk.rows().batch().size() > 0) {
       NamedFields.report(timeline, load.tableId(), load.id(), named);
     }
-    Receipt receipt = ShardWrites.await(timeline, send(chunk.byShard(), load, deadline), deadline);
+    WriteId id = WriteIds.of(request, timeline);
+    Receipt receipt =
+        ShardWrites.await(timeline, send(chunk.byShard(), load, deadline, id), deadline);
     if (!receipt.applied()) {
       throw FurrowException.refused(
           "load %d was closed while these rows were on their way, so it may hold only some of them"
@@ -116,12 +121,12 @@ final class Stager {
    * it does.
    */
   private Collection<CompletableFuture<Receipt>> send(
-      List<RowBatch> byShard, Load load, Deadline deadline) {
+      List<RowBatch> byShard, Load load, Deadline deadline, @Nullable WriteId id) {
     long halfOfWhatIsLeft = (deadline.time() - timeline.now()) / 2;
     long heldUntil =
         System.nanoTime() + 1_000 * Math.min(Times.of(MOST_HELD_BACK), halfOfWhatIsLeft);
     Function<RowBatch, ShardWrite> staged =
-        rows -> ShardWrite.staged(load.tableId(), load.id(), rows);
+        rows -> ShardWrite.staged(load.tableId(), load.id(), rows).withId(id);
     long cells = byShard.stream().mapToLong(Stager::cellsOf).sum();
     if (cells > SMALL_CHUNK_CELLS) {
       return ShardWrites.start(

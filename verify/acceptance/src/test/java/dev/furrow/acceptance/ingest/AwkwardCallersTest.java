@@ -72,7 +72,6 @@ class AwkwardCallersTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the corrected amount")
   void aClientsOwnRetryLeavesAnotherClientsCorrection() {
     AtomicInteger borrower = new AtomicInteger(100);
     // An attempt that expires on its way shows nothing.

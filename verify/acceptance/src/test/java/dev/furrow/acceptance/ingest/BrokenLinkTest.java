@@ -175,7 +175,8 @@ class BrokenLinkTest {
                 1,
                 null,
                 RowBatch.EMPTY,
-                List.of())
+                List.of(),
+                null)
             .encode();
     String header = new String(expired, 0, 2 + Long.BYTES, ISO_8859_1);
     for (Cable cable : cluster.peerCables()) {
