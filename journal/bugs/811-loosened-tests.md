@@ -10,3 +10,13 @@
 | `EvaluatorModelTest` | Two seeds for live folds | Six, with a third of them busy | Nothing |
 | `WorkersTest` | Watched for 3 s | Also for a minute, in a JVM that is told of two cores | It then failed in one run of three. By reading, a look during a pause of the JVM takes a computing thread for a sleeper. A sleep that is not for a disk must now be seen twice. |
 | `GovernanceTest` | Any number of disclosures for a call | `DisclosureCountTest` wants exactly one, for the same nine calls, with one copy. | Nothing. The test was wrong for three copies: a slow one is raced, each that answers gives out values of its own instant, and logs that. |
+
+## Loosened by this release's own fixes
+
+A second reader (a model) found these.
+
+| Check | Had become | Now |
+|---|---|---|
+| `GapCheck` | It took the mark past a gap on the audit log's word, and never required it. | The log counts only within what the workload loaded and closed. From the load to the close the mark is required, and a marked answer must lack no row. |
+| The workload's `Losses` | It closed a gap right after its load, which would have hidden a load that ended no refusal. | It closes 8 s later, and watches for 4 s more. |
+| `FurrowClientTest.aChangeLeavesAFrozenNode` | Its client had already asked for the time. | `soDoANewClientsChanges` has the new client too. |

@@ -120,7 +120,9 @@ def test_nor_does_one_that_a_proxy_gave_up_on(node: Node, courier: LateCourier) 
     assert courier.node.send(courier.kept).json()["error"]["code"] == "expired"
 
 
-def test_nor_does_the_retry_of_one_that_was_stored(client: furrow.Client, node: Node, courier: LateCourier) -> None:
+def test_nor_does_the_retry_of_one_that_was_stored(
+    client: furrow.Client, node: Node, courier: LateCourier
+) -> None:
     def deliver_and_correct() -> None:
         assert courier.kept is not None
         del courier.kept.headers["Furrow-Deadline"]  # On a busy machine it might expire.

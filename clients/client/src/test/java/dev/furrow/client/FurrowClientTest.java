@@ -290,6 +290,16 @@ class FurrowClientTest {
   }
 
   @Test
+  void soDoANewClientsChanges() {
+    FurrowClient client = client(config());
+    nodes.get(1).freeze();
+    for (int i = 0; i < 3; i++) {
+      assertThat(client.rollback("risk", Rollback.toPrevious()).version()).isNotEqualTo(1);
+    }
+    assertThat(nodes.get(1).heldUp).hasValue(1);
+  }
+
+  @Test
   void aChangeWaitsForASlowNodeThoughTheOthersAreDead() {
     FurrowClient client = client(config());
     nodes.get(0).close();

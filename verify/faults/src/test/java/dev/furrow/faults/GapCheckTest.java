@@ -63,10 +63,13 @@ class GapCheckTest {
   @Test
   void theTimesJustPastAGapAreMarkedUnasked() {
     history
-        .at(50, log(gap("open_gap", 12, 12), gap("resize_gap", 18, 15), gap("close_gap", 32, 15)))
+        .at(50, log(gap("open_gap", 12, 12), gap("resize_gap", 18, 15)))
+        .at(39, closed(39))
         .at(17, markedEmptyWindow(17))
         .at(20, markedEmptyWindow(20))
-        .at(31, score(31, 111L, true));
+        .at(31, score(31, 111L, true))
+        .at(38, score(38, 111L, true))
+        .at(39, score(39, 111L, false));
     assertThat(history.objections(GAPS)).isEmpty();
   }
 
@@ -85,8 +88,30 @@ class GapCheckTest {
   }
 
   @Test
-  void aCloseEndsTheMarkPastAGap() {
-    history.at(50, log(gap("open_gap", 12, 15), gap("close_gap", 32, 15)));
+  void theMarkPastAGapIsRequiredUntilTheClose() {
+    history.at(50, log(gap("open_gap", 12, 15))).at(39, closed(39));
+    assertThat(history.at(31, score(31, 111L, false)).objections(GAPS)).contains("past its gap");
+  }
+
+  @Test
+  void aLoadMustEndTheRefusalsBeforeTheClose() {
+    history.at(50, log(gap("open_gap", 12, 15))).at(39, closed(39));
+    assertThat(history.at(36, score(0, null, false)).objections(GAPS)).contains("made up for");
+  }
+
+  @Test
+  void anEndThatTheLogOverstatesExcusesNoMark() {
+    history.at(50, log(gap("open_gap", 12, 16))).at(39, closed(39));
+    assertThat(history.at(25, markedEmptyWindow(25)).objections(GAPS)).contains("nobody accepted");
+  }
+
+  private static Fact closed(int instant) {
+    return new Fact.GapClosed(1, seconds(15), seconds(30), seconds(instant));
+  }
+
+  @Test
+  void aCloseEndsTheMarkPastAGapThoughTheLogLacksIt() {
+    history.at(50, log(gap("open_gap", 12, 15))).at(32, closed(32));
     assertThat(history.at(33, score(33, 111L, true)).objections(GAPS)).contains("nobody accepted");
   }
 

@@ -52,6 +52,11 @@ final class GapCheck {
       }
       if (op.fact().claimsToBeWhole()) {
         lacksNothing(op);
+        if (timesPastGaps.mustMark(op.fact())) {
+          fail(op, "passes as whole, though a lost row may be dated past its gap");
+        }
+      } else if (timesPastGaps.explain(op.fact()) && !lacksALostRow(op.fact())) {
+        lacksNothing(op);
       } else {
         hasAnExcuse(op);
       }
@@ -103,8 +108,7 @@ final class GapCheck {
         fail(op, "is not whole, though rejects only mark their own entities");
       }
     } else if (op.fact().degraded()
-        && acceptances.stream().noneMatch(newest.getValue()::overlaps)
-        && (!timesPastGaps.explain(op.fact()) || lacksALostRow(op.fact()))) {
+        && acceptances.stream().noneMatch(newest.getValue()::overlaps)) {
       fail(op, "does without rows, though nobody accepted that");
     }
   }

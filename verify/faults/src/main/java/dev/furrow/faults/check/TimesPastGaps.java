@@ -6,6 +6,7 @@ import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.History;
 import dev.furrow.faults.history.Table;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,18 +16,20 @@ import java.util.regex.Pattern;
 
 /**
  * The one mark of a gap that nobody accepts: that of the {@code max_future} after its end. A gap
- * grows as shards meet it, so its range at each instant is taken from the audit log.
+ * grows as shards meet it, so its range at each instant is taken from the audit log, but only until
+ * the workload has loaded it. From then on the workload's own record counts.
  */
 final class TimesPastGaps {
   private static final long MAX_FUTURE = Times.HOUR;
   private static final Pattern GAP =
       Pattern.compile("gap (\\d+) \\(\\w+\\) from (\\S+) (?:to (\\S+)|onward):");
 
-  private record State(long since, String gap, TimeRange range, boolean closed) {}
+  private record State(long since, long gap, TimeRange range) {}
 
   private final List<State> states = new ArrayList<>();
   private final List<Fact.Batch> loads;
   private final List<Fact.Revert> reverts;
+  private final List<Fact.GapClosed> closes;
 
   TimesPastGaps(History history) {
     String lossy = Table.LOSSY.targetIn(history.began().run());
@@ -42,6 +45,7 @@ final class TimesPastGaps {
             .sorted(Comparator.comparingLong(Fact.Batch::from))
             .toList();
     reverts = history.facts(Fact.Revert.class);
+    closes = history.facts(Fact.GapClosed.class);
   }
 
   private void note(Fact.AuditEntry entry) {
@@ -49,21 +53,43 @@ final class TimesPastGaps {
     if (gap.lookingAt()) {
       long to = gap.group(3) == null ? Times.NEVER : Times.parse(gap.group(3));
       TimeRange range = new TimeRange(Times.parse(gap.group(2)), to);
-      states.add(new State(entry.time(), gap.group(1), range, entry.action().equals("close_gap")));
+      states.add(new State(entry.time(), Long.parseLong(gap.group(1)), range));
     }
   }
 
-  /** Whether an answer needs such times, and none in a gap itself, which would have refused it. */
+  boolean mustMark(Fact.Tally tally) {
+    return closes.stream()
+        .filter(gap -> gap.loadedBy() <= tally.instant() && tally.instant() < gap.instant())
+        .anyMatch(gap -> needsUnloaded(tally, gap.to(), gap.to() + MAX_FUTURE));
+  }
+
+  /**
+   * Whether a marked answer needs such times, and none in a gap itself, which would have refused
+   * it.
+   */
   boolean explain(Fact.Tally tally) {
     long instant = tally.instant();
-    Map<String, State> gaps = new HashMap<>();
-    states.stream().filter(one -> one.since() <= instant).forEach(one -> gaps.put(one.gap(), one));
-    List<TimeRange> ranges =
-        gaps.values().stream().filter(gap -> !gap.closed()).map(State::range).toList();
-    return ranges.stream().noneMatch(gap -> needsUnloaded(tally, gap.from(), gap.to()))
+    Map<Long, TimeRange> gaps = new HashMap<>();
+    states.stream()
+        .filter(one -> one.since() <= instant)
+        .forEach(one -> gaps.put(one.gap(), one.range()));
+    for (Fact.GapClosed close : closes) {
+      gaps.computeIfPresent(
+          close.id(), (_, logged) -> agrees(logged, close, instant) ? logged : null);
+    }
+    Collection<TimeRange> ranges = gaps.values();
+    return tally.degraded()
+        && tally.value() != null
+        && ranges.stream().noneMatch(gap -> needsUnloaded(tally, gap.from(), gap.to()))
         && ranges.stream()
             .filter(gap -> gap.to() != Times.NEVER)
             .anyMatch(gap -> needsUnloaded(tally, gap.to(), gap.to() + MAX_FUTURE));
+  }
+
+  private static boolean agrees(TimeRange logged, Fact.GapClosed close, long instant) {
+    return instant < close.loadedBy()
+        ? logged.to() <= close.to() || logged.to() == Times.NEVER
+        : logged.to() == close.to() && instant < close.instant();
   }
 
   private boolean needsUnloaded(Fact.Tally tally, long from, long to) {

@@ -92,6 +92,14 @@ public sealed interface Fact {
   record GapAccepted() implements Fact {}
 
   /**
+   * The word that no lost row was dated past a gap.
+   *
+   * @param to where the load that filled it ended
+   * @param loadedBy that load was published by then
+   */
+  record GapClosed(long id, long to, long loadedBy, long instant) implements Fact {}
+
+  /**
    * A fresh read or score of one feature of {@link Table#LOSSY}.
    *
    * @param instant 0 for a score that was refused

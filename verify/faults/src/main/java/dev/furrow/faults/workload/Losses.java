@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -66,7 +65,7 @@ final class Losses implements AutoCloseable {
     // From here on, every shard has met the loss, so the gap is as large as it gets.
     session.sawPresent(random);
     session.awaitWatermark(Table.LOSSY, session.newest(), random);
-    List<JsonNode> gaps = gaps(gap -> gap.required("status").asString().equals("open"), random);
+    List<JsonNode> gaps = openGaps(random);
     if (random.nextInt(3) == 0) {
       gaps.forEach(gap -> accept(gap, random));
       trickle(PHASE / 4, stopping, random);
@@ -77,7 +76,13 @@ final class Losses implements AutoCloseable {
       gaps.forEach(gap -> load(gap, stopping, random));
     }
     session.recorder.add(start, new Fact.Loss(cause));
+    long loadedBy = session.newest();
     trickle(PHASE, stopping, random);
+    // Only now, so that a close can't make up for a load that failed to end the refusals.
+    if (cause != Cause.REJECTS) {
+      gaps.forEach(gap -> closeGap(gap, loadedBy, random));
+      trickle(PHASE / 2, stopping, random);
+    }
   }
 
   private void emitAndTrim(int partition, RandomGenerator random) {
@@ -110,9 +115,14 @@ final class Losses implements AutoCloseable {
     return sent.getLast();
   }
 
-  private List<JsonNode> gaps(Predicate<JsonNode> chosen, RandomGenerator random) {
+  private List<JsonNode> openGaps(RandomGenerator random) {
     Request list = Request.get("/v1/gaps?target=" + Table.LOSSY.targetIn(session.run));
-    return session.insist("gaps", list, random).path("gaps").valueStream().filter(chosen).toList();
+    return session
+        .insist("gaps", list, random)
+        .path("gaps")
+        .valueStream()
+        .filter(gap -> gap.required("status").asString().equals("open"))
+        .toList();
   }
 
   private void accept(JsonNode gap, RandomGenerator random) {
@@ -132,19 +142,16 @@ final class Losses implements AutoCloseable {
       trickle(PHASE / 4, stopping, random);
     }
     batches.load(Table.LOSSY, from, to, rows, false, random);
-    // A close must not make up for a load that failed to fill the range.
-    gaps(now -> now.required("id").equals(gap.required("id")) && lacksOnlyTimesAhead(now), random)
-        .forEach(loaded -> closeGap(loaded, random));
   }
 
-  private static boolean lacksOnlyTimesAhead(JsonNode gap) {
-    return gap.required("missing").isEmpty() && gap.has("missing_ahead");
-  }
-
-  private void closeGap(JsonNode gap, RandomGenerator random) {
-    String close = "/v1/gaps/" + gap.required("id").asLong() + "/close";
+  private void closeGap(JsonNode gap, long loadedBy, RandomGenerator random) {
+    long id = gap.required("id").asLong();
+    long to = Session.time(gap, "to");
     session.insist(
-        "close of a gap", Session.post(close, Map.of("reason", "none is dated ahead")), random);
+        Session.post("/v1/gaps/" + id + "/close", Map.of("reason", "none is dated ahead")),
+        random,
+        answer -> new Fact.GapClosed(id, to, loadedBy, Session.time(answer.json(), "accepted_at")),
+        new Fact.Call("close of a gap"));
   }
 
   private void replay(String timeFormat, RandomGenerator random) {
