@@ -4,13 +4,15 @@
 
 **How it showed.** A batch source's rows were dated at midnight in `Europe/London`. With `hop: 1d`, as the manual advised, a 7-day count was 8 across the spring change and 6 across the autumn one.
 
-**Cause.** A hop rounds in UTC, and London's midnight lies on either side of UTC's.
+**Cause.** A hop rounded in UTC, and a day was always 24 hours.
 
-**Fix.** The advice is now `window: 7d12h`, whose start is half a day from any midnight, in every zone. `DailyHops` refuses an apply that brings a hop of whole days and such a batch source together, by a new feature, zone or feed.
-An offset for `hop` was weighed, but is a new key for what a window already says.
+**Failed attempt.** Such hops were refused, and `window: 7d12h` was advised. That [had eight days too](1010-advised-week-has-eight-days.md). Both are gone.
 
-**Left.** A feature that exists keeps its meaning, since models were trained on it. A source whose rows spell their offsets, and that names no zone, is not recognised.
+**Fix.** Over a source with a zone, a window, hop or `ago` of whole days counts calendar days. `LocalDays` has the arithmetic, and `Window` alone says where a window starts and ends, for the registry and the evaluator.
+Folds need a start that never moves back, so the clock stands still during a repeated hour. Where midnight is skipped, as in Santiago, the change counts as that midnight.
 
-**Test.** `LosslessTwinTest` counts weeks through a year in random zones, with whatever `apply` accepts or advises.
+A feature stores its zone when it is defined. So those of earlier releases keep the meaning that models were trained on, and an edit of `time_zone` changes no answer.
 
-**Cost.** None.
+**Test.** `LoadedTwinTest` reads weeks through a year in random zones, at awkward hours and with `ago`.
+
+**Cost.** Each such window looks up its zone's rules a few times for a read. That was not timed. Sources without a zone pay nothing.

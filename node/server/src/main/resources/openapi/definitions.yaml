@@ -260,6 +260,10 @@ components:
         unposted:
           $ref: '#/components/schemas/Range'
           description: For a source without a topic, the acceptance times at which it is known never to have been posted a row.
+        load_schedule:
+          type: object
+          description: A batch source's `load_every`, which is absent for a month, and its `load_ends_at`.
+          properties: {every: {$ref: '#/components/schemas/Duration'}, ends_at: {$ref: '#/components/schemas/Time'}}
         former_stream:
           type: object
           description: What fed a source before it was declared a batch source.
@@ -303,6 +307,8 @@ components:
               defined_at: {$ref: '#/components/schemas/Time'}
               published_at: {$ref: '#/components/schemas/TimeOrNull'}
               last_field: {type: integer}
+              days: {type: string, description: The zone whose calendar days it counts.}
+              over_loads: {type: boolean, description: "Its window leaves out a load's end, as the load does."}
               uses: {type: array, items: {$ref: '#/components/schemas/FeatureRef'}}
           description: One for each feature, in order.
         pauses:

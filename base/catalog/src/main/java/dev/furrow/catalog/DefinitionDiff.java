@@ -15,6 +15,7 @@ import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.gates.Policy;
 import dev.furrow.catalog.monitors.Monitor;
+import dev.furrow.catalog.tables.LoadSchedule;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.Field;
@@ -148,6 +149,10 @@ public final class DefinitionDiff {
     put("whole_deletions", schema.wholeDeletions());
     put("origin", table.origin() == Times.BEGINNING ? null : Times.format(table.origin()));
     put("max_lag", table.maxLag());
+    if (table.loadSchedule() instanceof LoadSchedule loads) {
+      put("load_every", Objects.requireNonNullElse(loads.every(), LoadSchedule.MONTH));
+      put("load_ends_at", loads.endsAt() instanceof Long end ? Times.format(end) : null);
+    }
     put("retention", catalog.retentionOf(table.id()));
     put("feed", table.stream() == null ? "batch" : "stream");
     if (table.stream() instanceof StreamSettings stream) {

@@ -159,7 +159,8 @@ final class Image {
         null,
         in.readBoolean() ? new Load.Count(in.readLong(), in.readBoolean()) : null,
         null,
-        in.readUTF());
+        in.readUTF(),
+        null);
   }
 
   private static final class InputWriter extends ValueSerializer<ModelSpec.Input> {

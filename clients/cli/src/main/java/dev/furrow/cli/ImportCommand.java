@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
     })
 final class ImportCommand extends BatchCommand {
   static final String AVAILABLE_AFTER =
-      "How long after its event time a row would have been known.";
+      "How long after its event time, or in a batch source after its load's end, a row would have been known.";
 
   @Mixin RangeOptions times;
 

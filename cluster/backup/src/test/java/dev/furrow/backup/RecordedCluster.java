@@ -146,7 +146,7 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
 
   void define(KafkaSettings kafka, Map<String, List<String>> readers, SignOnDefinition oidc) {
     var stream = new StreamSettings(kafka, Times.NEVER, Watermark.CAUGHT_UP);
-    var source = new SourceDefinition("cards", EVENTS, stream, Times.NEVER, null);
+    var source = new SourceDefinition("cards", EVENTS, stream, Times.NEVER, null, null);
     var definitions =
         new Definitions(
             List.of(source),

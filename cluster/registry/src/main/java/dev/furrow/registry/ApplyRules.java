@@ -49,7 +49,6 @@ final class ApplyRules {
     if (deliberation.since(Level.V0_2_LATE)) {
       requireKnownNames(deliberation, definitions, after);
     }
-    DailyHops.check(deliberation, after);
     ReaderRules.check(deliberation, after);
     Retirement.check(deliberation, after);
     List<ViewId> backfilling =

@@ -4,6 +4,7 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
+import dev.furrow.catalog.tables.LoadSchedule;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.ErrorCode;
@@ -43,13 +44,7 @@ final class LoadRules {
     if (command.availableAfter() != null && command.kind() != LoadState.Kind.IMPORT) {
       throw FurrowException.badInput("available_after is only for imports");
     }
-    if (command.availableAfter() == null
-        && command.kind() == LoadState.Kind.IMPORT
-        && table.isBatchSource()
-        && deliberation.since(Level.V0_5)) {
-      throw FurrowException.badInput(
-          "an import into a batch source needs --available-after, even if its rows have available_at: training ends its windows that long before a label, as serving ends them with the newest load");
-    }
+    LoadSchedule schedule = scheduleOf(deliberation, table, command);
     if (command.files().size() > MAX_FILES) {
       throw FurrowException.badInput("a load lists at most " + MAX_FILES + " files");
     }
@@ -75,16 +70,36 @@ final class LoadRules {
             false);
     Load load =
         new Load(
-            state,
-            table.id(),
-            deliberation.actor.name(),
-            deliberation.time,
-            deliberation.time + LIFETIME,
-            table.schema().fields().size(),
-            command.files(),
-            command.options());
+                state,
+                table.id(),
+                deliberation.actor.name(),
+                deliberation.time,
+                deliberation.time + LIFETIME,
+                table.schema().fields().size(),
+                command.files(),
+                command.options())
+            .standingFor(schedule);
     save(deliberation, load, "begin_load", "", command.reason());
     return new Result.LoadChanged(id, deliberation.time);
+  }
+
+  private static @Nullable LoadSchedule scheduleOf(
+      Deliberation deliberation, Table table, Command.BeginLoad command) {
+    if (command.kind() != LoadState.Kind.IMPORT
+        || !table.isBatchSource()
+        || !deliberation.since(Level.V0_5)) {
+      return null;
+    }
+    if (command.availableAfter() == null) {
+      throw FurrowException.badInput(
+          "an import into a batch source needs --available-after, even if its rows have available_at: it is how long after its end each load would have been published");
+    }
+    if (!(table.loadSchedule() instanceof LoadSchedule schedule)) {
+      throw FurrowException.badInput(
+          "training must end its windows where a load would have, so %s must say how often it is loaded: add a line such as `load_every: 1d` to the source, and give as --available-after how long after its end a load is published"
+              .formatted(table.name()));
+    }
+    return schedule.in(table.days());
   }
 
   /** Loaders may still hold ids from a time that was lost, and those must name no other load. */

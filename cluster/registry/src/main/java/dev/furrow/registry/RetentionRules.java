@@ -151,13 +151,12 @@ final class RetentionRules {
             .mapToLong(load -> load.range().to())
             .filter(end -> end < extent.loaded().end())
             .max()
-            .orElse(time);
+            .orElse(Times.NEVER);
     long horizon = wanted;
     for (Pin pin : pins.getOrDefault(tableId, List.of())) {
       Feature feature = pin.feature();
-      horizon =
-          Math.min(
-              horizon, firstNeeded(feature, extent, Math.min(time, endIfReverted + feature.ago())));
+      long readAt = feature.end(feature.readAt(time), endIfReverted);
+      horizon = Math.min(horizon, firstNeeded(feature.withAgo(0), extent, readAt));
     }
     return Math.max(horizon, catalog.horizon(tableId));
   }

@@ -62,15 +62,21 @@ final class TableChanges {
     Table table =
         define(
             new Table(
-                source.schema(),
-                Table.Kind.SOURCE,
-                source.team(),
-                deliberation.time,
-                List.of(),
-                source.origin(),
-                source.stream(),
-                source.maxLag()),
+                    source.schema(),
+                    Table.Kind.SOURCE,
+                    source.team(),
+                    deliberation.time,
+                    List.of(),
+                    source.origin(),
+                    source.stream(),
+                    source.maxLag())
+                .withLoadSchedule(source.loadSchedule()),
             edits);
+    if (source.loadSchedule() != null && !deliberation.since(Level.V0_5)) {
+      plan.conflicts(
+          source.name(),
+          "`load_every` can't be given during an upgrade; run `furrow upgrade finish` first");
+    }
     if (before == null) {
       edits.add("created as a source of " + table.schema().entityColumn());
     } else if (!before.team().equals(table.team())) {
@@ -347,14 +353,15 @@ final class TableChanges {
       stream = stream.withCompleteFrom(deliberation.time);
     }
     return new Table(
-        revise(schema, nextId++, schema.fields(), schema.timeRules(), schema.maxFuture()),
-        declared.kind(),
-        declared.team(),
-        deliberation.time,
-        Collections.nCopies(schema.fields().size(), Times.BEGINNING),
-        declared.origin(),
-        stream,
-        declared.maxLag());
+            revise(schema, nextId++, schema.fields(), schema.timeRules(), schema.maxFuture()),
+            declared.kind(),
+            declared.team(),
+            deliberation.time,
+            Collections.nCopies(schema.fields().size(), Times.BEGINNING),
+            declared.origin(),
+            stream,
+            declared.maxLag())
+        .withLoadSchedule(declared.loadSchedule());
   }
 
   private Table edit(Table before, Table declared, List<String> edits) {
@@ -403,7 +410,8 @@ final class TableChanges {
         before.httpBesideKafka(),
         lowersMaxFuture ? before.greatestMaxFuture() : null,
         before.unposted(),
-        before.formerStream());
+        before.formerStream(),
+        setting("the schedule of loads", before.loadSchedule(), declared.loadSchedule(), edits));
   }
 
   private TableSchema editSchema(TableSchema before, TableSchema declared, List<String> edits) {

@@ -27,7 +27,7 @@ class HolderGuardTest {
     cluster.run(new Command.RevertLoad(third, null));
 
     assertThat(cluster.catalog().horizon(cluster.catalog().table("ledger").id()))
-        .isEqualTo(daysAgo(9) + 1);
+        .isEqualTo(daysAgo(9));
     assertThat(cluster.refused(new Command.RevertLoad(second, null)).message())
         .contains("risk version 1", "v@v1:n needs rows of ledger", "load the right rows");
   }

@@ -174,7 +174,7 @@ class RetentionRulesTest {
     cluster.promoteNew("v@v1:n");
     IntStream.range(0, 20).forEach(_ -> pass(7 * Times.HOUR));
     assertThat(cluster.catalog().horizon(cluster.catalog().table("ledger").id()))
-        .isEqualTo(Harness.daysAgo(7) + 1);
+        .isEqualTo(Harness.daysAgo(7));
   }
 
   @Test

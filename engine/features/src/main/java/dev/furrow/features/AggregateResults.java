@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.aggregate.Aggregation;
 import dev.furrow.features.aggregate.Aggregator;
@@ -8,7 +9,6 @@ import dev.furrow.features.expr.Expr;
 import dev.furrow.features.fold.Fold;
 import dev.furrow.features.fold.FoldPlan;
 import dev.furrow.features.fold.Footprint;
-import dev.furrow.features.fold.Window;
 import dev.furrow.store.Block;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigInteger;

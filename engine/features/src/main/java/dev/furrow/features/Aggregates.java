@@ -49,8 +49,9 @@ final class Aggregates {
 
   /** Fetches only the entity's records, and returns whether each source is likely to have one. */
   boolean prefetchRecords(Read read, Sight sight) {
-    for (int tableId : read.plan().sourceIds) {
-      long end = Scans.end(read.catalog(), tableId, read.time(), sight);
+    for (Plan.Scan scan : read.plan().scans) {
+      int tableId = scan.tableId();
+      long end = Scans.end(read.catalog(), scan, read.time(), sight);
       if (busyKeys.isBusy(tableId, read.entity())
           || !(read.store().summary(tableId, end, sight) instanceof Summary summary)
           || !reader.prefetchRecord(summary, read.entity())) {
@@ -84,8 +85,7 @@ final class Aggregates {
     metARow = false;
     for (int index = 0; index < scans.size(); index++) {
       Plan.Scan scan = scans.get(index);
-      long end = Scans.end(read.catalog(), scan.tableId(), read.time(), sight);
-      Stretch stretch = new Stretch(scan, scan.fold().start(end), end, mode);
+      Stretch stretch = stretchOf(scan, read, sight, mode);
       Summary summary =
           mode == Modes.AS_SERVED && !read.wasErased() ? scans.summaries()[index] : null;
       if (modes.count(scan.places(), mode) > 0) {
@@ -114,8 +114,29 @@ final class Aggregates {
     return fold.isWide();
   }
 
-  /** A scan's values of one mode, whose windows span these event times, both included. */
-  private record Stretch(Plan.Scan scan, long start, long end, byte mode) {}
+  /**
+   * A scan's values of one mode, whose windows span from {@code start} to {@code end}, included.
+   *
+   * @param lastRow the last event time of a row that had arrived, up to the end
+   * @param present what {@code time_since_last} counts up to
+   */
+  private record Stretch(
+      Plan.Scan scan, long start, long end, long lastRow, long present, byte mode) {}
+
+  private static Stretch stretchOf(Plan.Scan scan, Read read, Sight sight, byte mode) {
+    long asOf = sight.acceptedBy();
+    long loadedTo = Scans.loadedTo(read.catalog(), scan.tableId(), read.time(), sight);
+    long end = scan.end(read.time(), loadedTo);
+    long arrived =
+        mode == Modes.AS_SERVED
+            ? end
+            : read.catalog()
+                .history(scan.tableId())
+                .simulated(asOf, sight.importsBy())
+                .lastSimulated(asOf);
+    long present = Math.min(end + 1, Math.min(read.time(), loadedTo));
+    return new Stretch(scan, scan.fold().start(end), end, Math.min(end, arrived), present, mode);
+  }
 
   /** Returns false unless the key is busy, and has live folds that give all that is wanted. */
   private boolean foldLive(Stretch of, Read read, Sight sight) {
@@ -148,7 +169,7 @@ final class Aggregates {
   private int findRows(Stretch of, Read read, Sight sight) {
     Sight needed = values.hasTimes() ? sight : sight.withoutEchoes();
     return reader.events(
-        read.store(), of.scan.tableId(), read.entity(), of.start, of.end + 1, needed);
+        read.store(), of.scan.tableId(), read.entity(), of.start, of.lastRow + 1, needed);
   }
 
   /** Returns false, having set no value, if the entity's rows must be read after all. */
@@ -199,7 +220,7 @@ final class Aggregates {
   }
 
   private void writeResults(Stretch of) {
-    of.scan.results().write(fold, of.end, modes, of.mode, values);
+    of.scan.results().write(fold, of.present, modes, of.mode, values);
   }
 
   /** With the newest rows first, the fold soon has no need to read older ones. */

@@ -2,7 +2,6 @@ package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.Aggregate;
-import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.features.aggregate.Aggregation;
@@ -10,7 +9,6 @@ import dev.furrow.features.fold.Checkpoint;
 import dev.furrow.features.fold.CheckpointPlan;
 import dev.furrow.features.fold.CheckpointTree;
 import dev.furrow.features.fold.Measure;
-import dev.furrow.features.fold.Window;
 import dev.furrow.store.Block;
 import dev.furrow.store.Segment;
 import dev.furrow.store.SegmentHook;
@@ -133,16 +131,15 @@ public final class Checkpoints implements SegmentHook {
   }
 
   /** Views share measures filter by filter, so a filter's belong on one page. */
-  private static CheckpointPlan plan(List<AggregatedView> views, TableSchema source) {
+  private static CheckpointPlan plan(List<WantedViews.Wanted> features, TableSchema source) {
     Map<@Nullable String, List<CheckpointPlan.Need>> byFilter = new LinkedHashMap<>();
-    for (AggregatedView view : views) {
-      for (Aggregate aggregate : view.features()) {
-        long reach = Window.of(aggregate, Times.BEGINNING).reach();
-        for (Measure measure : Aggregation.of(aggregate, source).measures()) {
-          byFilter
-              .computeIfAbsent(aggregate.where(), _ -> new ArrayList<>())
-              .add(new CheckpointPlan.Need(measure, reach));
-        }
+    for (WantedViews.Wanted feature : features) {
+      Aggregate aggregate = feature.aggregate();
+      long reach = feature.window().reach();
+      for (Measure measure : Aggregation.of(aggregate, source).measures()) {
+        byFilter
+            .computeIfAbsent(aggregate.where(), _ -> new ArrayList<>())
+            .add(new CheckpointPlan.Need(measure, reach));
       }
     }
     return new CheckpointPlan(List.copyOf(byFilter.values()));

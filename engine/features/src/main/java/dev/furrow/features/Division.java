@@ -1,8 +1,8 @@
 package dev.furrow.features;
 
+import dev.furrow.catalog.views.Window;
 import dev.furrow.features.aggregate.Aggregation;
 import dev.furrow.features.fold.SummaryLayout;
-import dev.furrow.features.fold.Window;
 import dev.furrow.store.Summary;
 import java.util.ArrayList;
 import java.util.List;

@@ -312,7 +312,7 @@ public final class Evaluator {
       return;
     }
     for (Plan.Scan scan : read.plan().scans) {
-      long end = Scans.end(read.catalog(), scan.tableId(), read.time(), sight);
+      long end = Scans.end(read.catalog(), scan, read.time(), sight);
       archived.expectEvents(scan.tableId(), read.entity(), scan.fold().start(end), end + 1, sight);
     }
     for (int tableId : read.plan().storedTableIds) {

@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.LocalDays;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +16,8 @@ final class PartsBuilder {
   /** Each is a call to a shard, for every request. */
   private static final int MAX_PARTS = 64;
 
-  private record Role(List<String> keyColumns, PlanPart.@Nullable Link link, long ago) {}
+  private record Role(
+      List<String> keyColumns, PlanPart.@Nullable Link link, long ago, LocalDays days) {}
 
   private record Draft(int number, List<FeatureRef> refs, List<Integer> places) {}
 
@@ -28,7 +30,12 @@ final class PartsBuilder {
 
   /** Has a feature of one key gathered to a place, and says where among the parts it is. */
   PlanPart.Link add(FeatureRef ref, PlanPart.@Nullable Link link, int place) {
-    Role role = new Role(catalog.keyTypes(List.of(ref.plain())), link, ref.ago());
+    Role role =
+        new Role(
+            catalog.keyTypes(List.of(ref.plain())),
+            link,
+            ref.ago(),
+            catalog.feature(ref).withAgo(ref.ago()).daysOfAgo());
     Draft draft =
         drafts.computeIfAbsent(
             role, _ -> new Draft(drafts.size(), new ArrayList<>(), new ArrayList<>()));
@@ -53,6 +60,7 @@ final class PartsBuilder {
                     role.keyColumns(),
                     role.link(),
                     role.ago(),
+                    role.days(),
                     List.copyOf(draft.refs()),
                     draft.places().stream().mapToInt(i -> i).toArray(),
                     PlanPart.specOf(detail, draft.refs()))));

@@ -3,6 +3,7 @@ package dev.furrow.features;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.views.View;
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
@@ -10,7 +11,6 @@ import dev.furrow.features.expr.Expr;
 import dev.furrow.features.expr.Types;
 import dev.furrow.features.fold.FoldPlan;
 import dev.furrow.features.fold.Footprint;
-import dev.furrow.features.fold.Window;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -74,7 +74,12 @@ public final class Plan {
       List<Window> windows,
       AggregateResults results,
       FoldPlan timesFold,
-      List<TimeCells> times) {}
+      List<TimeCells> times) {
+    /** All of its windows have the same {@link Window#end}. */
+    long end(long time, long loadedTo) {
+      return windows.getFirst().end(time, loadedTo);
+    }
+  }
 
   /** Where a fold leaves the two times of an aggregate. */
   record TimeCells(int index, int eventTime, int acceptedAt) {}

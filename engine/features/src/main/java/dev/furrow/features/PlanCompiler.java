@@ -10,12 +10,14 @@ import dev.furrow.catalog.definitions.ViewDefinition;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
+import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
 import dev.furrow.features.aggregate.Aggregation;
 import dev.furrow.features.expr.Category;
@@ -25,7 +27,6 @@ import dev.furrow.features.expr.Frame;
 import dev.furrow.features.fold.FoldPlan;
 import dev.furrow.features.fold.Measure;
 import dev.furrow.features.fold.Measure.Kind;
-import dev.furrow.features.fold.Window;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,7 +48,7 @@ final class PlanCompiler {
   }
 
   /** The event time of a feature that is read with {@code ago}. */
-  private record Earlier(Expr time, long ago) implements Expr {
+  private record Earlier(Expr time, long ago, LocalDays days) implements Expr {
     @Override
     public FieldType type() {
       return FieldType.TIMESTAMP;
@@ -55,7 +56,7 @@ final class PlanCompiler {
 
     @Override
     public long bits(Frame frame) {
-      return time.bits(frame) - ago;
+      return days.minus(time.bits(frame), ago);
     }
   }
 
@@ -64,7 +65,7 @@ final class PlanCompiler {
   private record StoredDraft(long ttl, List<StoredField> fields) {}
 
   /** Aggregates that may have to read every event share a scan of their own. */
-  private record ScanKey(int tableId, boolean outgrowsPages) {}
+  private record ScanKey(int tableId, boolean outgrowsPages, Window.Ending ending) {}
 
   private final Catalog catalog;
   private final Detail detail;
@@ -80,7 +81,7 @@ final class PlanCompiler {
   private final List<FeatureRef> refs;
   private final List<String> ownKey;
   private final PartsBuilder parts;
-  private final Map<Long, Integer> earlierTimes = new HashMap<>();
+  private final Map<Earlier, Integer> earlierTimes = new HashMap<>();
   private final Map<FeatureRef, PlanPart.Link> links = new HashMap<>();
   private int characters;
   private int limitedCharacters;
@@ -210,10 +211,10 @@ final class PlanCompiler {
       count(feature, aggregate.of());
     }
     Aggregation aggregation = Aggregation.of(aggregate, source.schema());
-    Window window = Window.of(aggregate, source.origin());
+    Window window = Window.of(aggregate, feature.state(), source.origin());
     scans
         .computeIfAbsent(
-            new ScanKey(source.id(), aggregation.aggregator().outgrowsPages()),
+            new ScanKey(source.id(), aggregation.aggregator().outgrowsPages(), window.ending()),
             _ -> new ArrayList<>())
         .add(new Division.Member(index, aggregation, window));
     subjects.add(new Availability.Subject(index, feature.ref(), window));
@@ -250,19 +251,19 @@ final class PlanCompiler {
       return placeOf(used.within(derived));
     }
     return name.equals(ExpressionNames.EVENT_TIME) && findInput(view, name).isEmpty()
-        ? placeOfTime(derived.ago())
+        ? placeOfTime(catalog.feature(derived).withAgo(derived.ago()))
         : placeOfInput(view, name);
   }
 
-  private int placeOfTime(long ago) {
+  private int placeOfTime(Feature derived) {
     int time = placeOfTime();
-    return ago == 0
+    return derived.ago() == 0
         ? time
         : earlierTimes.computeIfAbsent(
-            ago,
-            _ -> {
+            new Earlier(
+                new Expr.Variable(time, FieldType.TIMESTAMP), derived.ago(), derived.daysOfAgo()),
+            earlier -> {
               int index = newIndex(FieldType.TIMESTAMP);
-              Expr earlier = new Earlier(new Expr.Variable(time, FieldType.TIMESTAMP), ago);
               derivations.add(new Plan.Derivation(index, earlier, new int[] {time}));
               return index;
             });

@@ -2,6 +2,7 @@ package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FeatureRef;
+import dev.furrow.core.LocalDays;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyColumns the entity types whose keys make up its own
  * @param link where its key comes from, if not from the request
  * @param ago in microseconds
+ * @param days the calendar in which that counts
  * @param refs all plain
  * @param places for each of those, its place among the plan's values
  * @param spec the text from which any node compiles it; see {@link #compile}
@@ -21,11 +23,17 @@ public record PlanPart(
     List<String> keyColumns,
     @Nullable Link link,
     long ago,
+    LocalDays days,
     List<FeatureRef> refs,
     int[] places,
     String spec) {
   /** A value of an earlier part. */
   public record Link(FeatureRef feature, int part, int column) {}
+
+  /** The event time at which it is read for a request at {@code time}. */
+  public long readAt(long time) {
+    return days.minus(time, ago);
+  }
 
   static String specOf(PlanCompiler.Detail detail, List<FeatureRef> refs) {
     return refs.stream()

@@ -21,8 +21,12 @@ final class Scans {
   private boolean areWhole;
 
   /** Where a scan's windows end, for a read at {@code time}. */
-  static long end(Catalog catalog, int tableId, long time, Sight sight) {
-    return catalog.history(tableId).windowEnd(time, sight.acceptedBy(), sight.importsBy());
+  static long end(Catalog catalog, Plan.Scan scan, long time, Sight sight) {
+    return scan.end(time, loadedTo(catalog, scan.tableId(), time, sight));
+  }
+
+  static long loadedTo(Catalog catalog, int tableId, long time, Sight sight) {
+    return catalog.history(tableId).loadedTo(time, sight.acceptedBy(), sight.importsBy());
   }
 
   void choose(Plan plan, Catalog catalog, ShardStore store, long time, Sight sight) {
@@ -34,7 +38,7 @@ final class Scans {
     start = time;
     areWhole = true;
     for (int i = 0; i < scans.length; i++) {
-      long end = end(catalog, tableIds[i], time, sight);
+      long end = end(catalog, scans[i], time, sight);
       start = Math.min(start, scans[i].fold().start(end));
       Summary summary = plan.hasTimes ? null : store.summary(tableIds[i], end, sight);
       summaries[i] = summary;

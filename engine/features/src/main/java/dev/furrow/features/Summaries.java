@@ -1,8 +1,6 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
-import dev.furrow.catalog.definitions.Aggregate;
-import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
@@ -13,7 +11,6 @@ import dev.furrow.features.aggregate.Aggregation;
 import dev.furrow.features.fold.FoldPlan;
 import dev.furrow.features.fold.Summariser;
 import dev.furrow.features.fold.SummaryPlan;
-import dev.furrow.features.fold.Window;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
@@ -292,16 +289,14 @@ public final class Summaries {
     return local;
   }
 
-  private static Wanted wantedOf(List<AggregatedView> views, Table source) {
+  private static Wanted wantedOf(List<WantedViews.Wanted> features, Table source) {
     List<Division.Member> members = new ArrayList<>();
-    for (AggregatedView view : views) {
-      for (Aggregate aggregate : view.features()) {
-        members.add(
-            new Division.Member(
-                members.size(),
-                Aggregation.of(aggregate, source.schema()),
-                Window.of(aggregate, source.origin())));
-      }
+    for (WantedViews.Wanted feature : features) {
+      members.add(
+          new Division.Member(
+              members.size(),
+              Aggregation.of(feature.aggregate(), source.schema()),
+              feature.window()));
     }
     return new Wanted(members);
   }

@@ -1,11 +1,13 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.View;
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.ViewId;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,21 +17,26 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * For each source, a plan for the aggregated views that scores may need at any moment: those that
  * are computing, and the stopped ones of a model that is serving or is one rollback away.
  */
 final class WantedViews<P> {
-  private record Planned<P>(List<AggregatedView> views, P plan) {}
+  /** One feature of such a view. */
+  record Wanted(Aggregate aggregate, Window window) {}
+
+  private record Planned<P>(List<Wanted> features, P plan) {}
 
   private final Supplier<Catalog> catalogs;
-  private final BiFunction<List<AggregatedView>, Table, P> planner;
+  private final BiFunction<List<Wanted>, Table, P> planner;
   private Catalog catalog = Catalog.EMPTY;
   private Map<Integer, Planned<P>> planned = Map.of();
   private Map<Integer, P> plans = Map.of();
 
-  WantedViews(Supplier<Catalog> catalogs, BiFunction<List<AggregatedView>, Table, P> planner) {
+  WantedViews(Supplier<Catalog> catalogs, BiFunction<List<Wanted>, Table, P> planner) {
     this.catalogs = catalogs;
     this.planner = planner;
   }
@@ -40,15 +47,15 @@ final class WantedViews<P> {
     Catalog newest = catalogs.get();
     if (newest != catalog) {
       Map<Integer, Planned<P>> next = new HashMap<>();
-      viewsByTable(newest)
+      featuresByTable(newest)
           .forEach(
-              (tableId, views) -> {
+              (tableId, features) -> {
                 Planned<P> known = planned.get(tableId);
                 next.put(
                     tableId,
-                    known != null && known.views().equals(views)
+                    known != null && known.features().equals(features)
                         ? known
-                        : new Planned<>(views, planner.apply(views, newest.table(tableId))));
+                        : new Planned<>(features, planner.apply(features, newest.table(tableId))));
               });
       planned = next;
       plans =
@@ -59,7 +66,7 @@ final class WantedViews<P> {
     return plans;
   }
 
-  private static Map<Integer, List<AggregatedView>> viewsByTable(Catalog catalog) {
+  private static Map<Integer, List<Wanted>> featuresByTable(Catalog catalog) {
     List<View> all =
         catalog.views().stream()
             .filter(view -> view.definition() instanceof AggregatedView)
@@ -70,8 +77,14 @@ final class WantedViews<P> {
         .collect(
             Collectors.groupingBy(
                 View::tableId,
-                Collectors.mapping(
-                    view -> (AggregatedView) view.definition(), Collectors.toList())));
+                Collectors.flatMapping(view -> featuresOf(view, catalog), Collectors.toList())));
+  }
+
+  private static Stream<Wanted> featuresOf(View view, Catalog catalog) {
+    List<Aggregate> all = ((AggregatedView) view.definition()).features();
+    long origin = catalog.table(view.tableId()).origin();
+    return IntStream.range(0, all.size())
+        .mapToObj(i -> new Wanted(all.get(i), Window.of(all.get(i), view.states().get(i), origin)));
   }
 
   private static Set<ViewId> pinned(Catalog catalog) {

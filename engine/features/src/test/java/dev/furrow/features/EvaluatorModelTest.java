@@ -12,6 +12,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
+import dev.furrow.features.NaiveAggregate.End;
 import dev.furrow.features.NaiveAggregate.Event;
 import dev.furrow.features.fold.LiveFold;
 import dev.furrow.registry.Command;
@@ -311,7 +312,8 @@ class EvaluatorModelTest {
       List<Event> marker =
           List.of(new Event(0, Math.min(erasedThrough, shard.now()), 0L, 0, Map.of()));
       assertThat(values.isDegraded(i))
-          .isEqualTo(erasedAt != Times.BEGINNING && !ofAll.rows(marker, shard.now()).isEmpty());
+          .isEqualTo(
+              erasedAt != Times.BEGINNING && !ofAll.rows(marker, new End(shard.now())).isEmpty());
     }
   }
 
@@ -371,7 +373,7 @@ class EvaluatorModelTest {
       } else if (aggregate.window() == 0 || start < horizon) {
         assertThatThrownBy(read::get).hasMessageContaining("its retention has ended");
       } else {
-        aggregate.check(read.get().boxed(0), visible, time);
+        aggregate.check(read.get().boxed(0), visible, new End(time));
       }
     }
   }
@@ -411,7 +413,7 @@ class EvaluatorModelTest {
       return;
     }
     List<FeatureRef> own = refs.subList(0, 50);
-    checkValues(values, own.size(), visible(entity, asOf), asOf, asOf);
+    checkValues(values, own.size(), visible(entity, asOf), new End(asOf), asOf);
     Values replayed = shard.read(Plan.compile(shard.catalog(), own), entity, asOf, asOf);
     assertThat(Shard.shown(values)).isEqualTo(Shard.shown(replayed));
   }
@@ -419,7 +421,7 @@ class EvaluatorModelTest {
   private void checkTraining(long label) {
     Values row = shard.train(Plan.compile(shard.catalog(), refs), 0, label, shard.now());
     List<Event> visible = visible(0, label);
-    long end = Math.min(label, loadedThrough(label));
+    End end = new End(label, loadedThrough(label));
     assertThat(row.isDegraded()).isFalse();
     for (int i = 0; i < refs.size(); i++) {
       NaiveAggregate aggregate = aggregates.get(i);
@@ -662,7 +664,7 @@ class EvaluatorModelTest {
 
   private void check(long entity, long time, long asOf) {
     List<Event> visible = visible(entity, asOf);
-    long end = batch ? Math.min(time, loadedThrough(asOf)) : time;
+    End end = batch ? new End(time, loadedThrough(asOf)) : new End(time);
     Plan lasting = plans.computeIfAbsent(refs.size(), _ -> Plan.compile(shard.catalog(), refs));
     // The second read of a busy key starts a live fold.
     List<List<String>> scored =
@@ -681,7 +683,7 @@ class EvaluatorModelTest {
     }
   }
 
-  private void checkValues(Values values, int count, List<Event> visible, long end, long asOf) {
+  private void checkValues(Values values, int count, List<Event> visible, End end, long asOf) {
     for (int i = 0; i < count; i++) {
       NaiveAggregate aggregate = aggregates.get(i);
       if (publishedAt.get(i) > asOf) {

@@ -33,7 +33,7 @@ class LoadedSourcesTest {
 
   @Test
   void windowsEndWhereTheNewestLoadKnownThenDoes() {
-    start(BATCH, Level.NEWEST);
+    start(BATCH + ", load_every: 1d", Level.NEWEST);
     long first = load(LOAD, -30, -10);
     long second = load(LOAD, -10, -8);
     shard.submit(new Command.RevertLoad(2, null));
@@ -48,7 +48,7 @@ class LoadedSourcesTest {
 
   @Test
   void aHoleBetweenLoadsMarksTheWindowsThatReachIt() {
-    start(BATCH, Level.NEWEST);
+    start(BATCH + ", load_every: 1d", Level.NEWEST);
     load(LOAD, -30, -12);
     long across = load(LOAD, -11, -10);
     shard.submit(new Command.ReopenGap(1, "that day had rows"));
@@ -62,7 +62,7 @@ class LoadedSourcesTest {
 
   @Test
   void aLaterFeatureIsSimulatedOnTheLoadsOfItsLabelsTime() {
-    start(BATCH, Level.NEWEST);
+    start(BATCH + ", load_every: 1d", Level.NEWEST);
     load(LOAD, -30, -1);
     long label = shard.advanceTo(day(0) + Times.HOUR);
     shard.advanceTo(day(9));
@@ -75,7 +75,7 @@ class LoadedSourcesTest {
 
   @Test
   void aSimulatedWindowEndsWhereAnImportsRowsHadBecomeAvailable() {
-    start(BATCH, Level.NEWEST);
+    start(BATCH + ", load_every: 1d", Level.NEWEST);
     TimeRange imported = new TimeRange(day(-60), day(-30));
     shard.load("s", IMPORT, imported, Duration.ofDays(2), rows(-60, -30));
     load(LOAD, -30, -20);

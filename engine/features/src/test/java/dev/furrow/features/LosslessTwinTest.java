@@ -10,8 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.core.Durations;
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.ErrorCode;
-import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -20,22 +19,11 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.registry.Command;
 import dev.furrow.testing.KnownBug;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.time.LocalDate;
-import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -43,11 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * One history goes to a shard that has every row on time, and to one that loses rows or imports
  * them later. The first is the oracle, so no rule of the manual is taken on trust.
  */
-class LosslessTwinTest {
-  private static final int ENTITIES = 3;
-  private static final long FIRST = START - 30 * DAY;
-  private static final String MARKED = "marked";
-  private static final List<Long> AGOS = List.of(0L, 20 * MINUTE, 3 * HOUR, 2 * DAY);
+class LosslessTwinTest extends Twins {
   private static final List<Gap.Cause> READERS_FINDS =
       List.of(
           Gap.Cause.RETENTION,
@@ -65,26 +49,13 @@ class LosslessTwinTest {
     ERASURE
   }
 
-  private record Event(int entity, int id, long time) {}
-
-  @TempDir private Path folder;
-  @AutoClose private Shard whole;
-  @AutoClose private Shard lossy;
-  private SplittableRandom random;
-  private final List<Event> events = new ArrayList<>();
   private final List<Event> lost = new ArrayList<>();
-  private final List<Long> instants = new ArrayList<>();
-  private long now = START;
   private long maxFuture;
-
-  static IntStream seeds() {
-    return IntStream.rangeClosed(1, Integer.getInteger("furrow.seeds", 30));
-  }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void aPlainValueOfAStreamIsTheTwins(int seed) {
-    open(seed);
+    open(seed, Level.NEWEST);
     maxFuture = pick(List.of(10 * MINUTE, HOUR, 5 * HOUR));
     defineStreams();
     List<Loss> all = List.of(Loss.values());
@@ -104,23 +75,28 @@ class LosslessTwinTest {
       instants.add(now);
     }
 
-    for (String ref : List.of("spend@v1:short", "spend@v1:hopping", "profile@v1:amount")) {
+    for (String ref :
+        List.of(
+            "spend@v1:short",
+            "spend@v1:hopping",
+            "spend@v1:daily",
+            "profile@v1:amount",
+            "spend@v1:hopping via profile@v1:partner")) {
       compareStreams(ref, losses.equals(List.of(Loss.NONE)));
     }
   }
 
   private void compareStreams(String ref, boolean isClean) {
-    Plan wholePlan = whole.plan(ref);
-    Plan plan = lossy.plan(ref);
     for (long asOf : instants) {
-      for (long ago : AGOS) {
+      for (String ago : AGOS) {
         for (int entity : IntStream.range(0, ENTITIES).toArray()) {
-          String truth = shown(() -> whole.read(wholePlan, entity, asOf - ago, asOf));
-          String served = shown(() -> lossy.read(plan, entity, asOf - ago, asOf));
-          String trained = shown(() -> train(plan, entity, ago, asOf));
+          String truth = served(whole, ref + ago, entity, asOf, asOf);
           assertThat(truth).isNotEqualTo(MARKED);
-          assertThat(List.of(served, trained))
-              .as(() -> describe(ref, ago, asOf) + " of " + entity + ", served and trained")
+          assertThat(
+                  List.of(
+                      served(lossy, ref + ago, entity, asOf, asOf),
+                      trained(lossy, ref + ago, entity, asOf)))
+              .as("%s%s of %d at %s, served and trained", ref, ago, entity, Times.format(asOf))
               .isSubsetOf(truth, isClean ? truth : MARKED);
         }
       }
@@ -130,7 +106,7 @@ class LosslessTwinTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aLoadOfTheMarkedTimesMakesEveryValueWholeAgain(int seed) {
-    open(seed);
+    open(seed, Level.NEWEST);
     maxFuture = HOUR;
     defineStreams();
     pass(HOUR);
@@ -150,15 +126,16 @@ class LosslessTwinTest {
 
   private String streams(boolean retired) {
     return """
-        sources: [{name: events, id: id, %1$s, fields: {amount: long}}]
+        sources: [{name: events, id: id, %1$s, fields: {amount: long, partner: long}}]
         views:
-          - {name: profile, version: 1, %1$s, features: {amount: long}, ttl: 6h}
+          - {name: profile, version: 1, %1$s, features: {amount: long, partner: long}, ttl: 6h}
           - {name: spend, version: 1, team: cards, source: events, features: {
               short: {agg: sum, of: amount, window: 15m},
+              daily: {agg: sum, of: amount, window: 1d, hop: 1d},
               hopping: {agg: sum, of: amount, window: 2h, hop: 1h}}}
         """
         .formatted(
-            "team: cards, entity: borrower, time: at, feed: stream, watermark: caught_up, complete_from: %s, max_future: %s, retired: %s"
+            "team: cards, entity: borrower, time: at, time_zone: America/Denver, feed: stream, watermark: caught_up, complete_from: %s, max_future: %s, retired: %s"
                 .formatted(Times.format(FIRST), Durations.formatMicros(maxFuture), retired));
   }
 
@@ -229,83 +206,17 @@ class LosslessTwinTest {
     }
   }
 
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void trainingOnABatchSourcesImportsEqualsServingItsLoads(int seed) {
-    open(seed);
-    both(shard -> shard.define(ledger("UTC", "window: 3d, hop: 1d")));
-    long border = START + random.nextLong(4 * DAY);
-    long end = START + 10 * DAY;
-    List<Long> delays = List.of(0L, 5 * HOUR, DAY, 3 * DAY);
-    long olderDelay = pick(delays);
-    long newerDelay = random.nextBoolean() ? olderDelay : pick(delays);
-    for (long time = FIRST + 7; time < end; time += 3 * HOUR) {
-      events.add(new Event(0, events.size() + 1, time));
-    }
-    // A loader can only go as far as all rows have come.
-    for (long loaded = FIRST; now < end - DAY; instants.add(now)) {
-      pass(HOUR + random.nextLong(DAY - 2 * HOUR));
-      long instant = now + SECOND;
-      long arrived =
-          instant - olderDelay < border
-              ? instant - olderDelay
-              : Math.max(border, instant - newerDelay);
-      TimeRange range = new TimeRange(loaded, Math.min(arrived, now));
-      if (range.from() < range.to()) {
-        whole.load("ledger", LoadState.Kind.LOAD, range, null, within(range));
-        loaded = range.to();
-      }
-      pass(SECOND);
-    }
-    pass(5 * DAY);
-    if (random.nextBoolean()) {
-      importLedger(new TimeRange(FIRST, end), pick(List.of(0L, 20 * DAY)));
-    }
-    importLedger(new TimeRange(FIRST, border), olderDelay);
-    importLedger(new TimeRange(border, end), newerDelay);
-
-    for (String ref : List.of("booked@v1:total", "booked@v1:days")) {
-      for (long asOf : instants) {
-        for (long ago : AGOS) {
-          assertThat(shown(() -> train(lossy.plan(ref), 0, ago, asOf)))
-              .as(describe(ref, ago, asOf))
-              .isNotEqualTo(MARKED)
-              .isEqualTo(shown(() -> whole.read(whole.plan(ref), 0, asOf - ago, asOf)));
-        }
-      }
-    }
-  }
-
-  @Test
-  @KnownBug(failsWith = "days in training")
-  void andOfLoadsThatComeOnlyOnceADay() {
-    open(0);
-    both(shard -> shard.define(ledger("UTC", "window: 7d, hop: 1d")));
-    for (long midnight = FIRST; midnight < START; midnight += DAY) {
-      events.add(new Event(0, events.size() + 1, midnight));
-    }
-    TimeRange range = new TimeRange(FIRST, START);
-    whole.load("ledger", LoadState.Kind.LOAD, range, null, within(range));
-    pass(6 * HOUR);
-    importLedger(range, DAY);
-
-    assertThat(shown(() -> whole.readWaiting(whole.plan("booked@v1:days"), 0))).isEqualTo("7");
-    assertThat(shown(() -> train(lossy.plan("booked@v1:days"), 0, 0, now)))
-        .as("days in training")
-        .isIn("7", MARKED);
-  }
-
   @Test
   @KnownBug(failsWith = "at its old time")
   void aChangeThatDatesAnEventBeforeAnErasureTakesItAway() {
-    open(0);
+    open(0, Level.NEWEST);
     maxFuture = HOUR;
     defineStreams();
     lossy.erase("borrower", 0);
     pass(DAY);
     for (long time : List.of(now, START - DAY)) {
       Row change =
-          new Row(1)
+          new Row(2)
               .entity(EntityKey.of(0))
               .id("1")
               .time(time)
@@ -322,126 +233,10 @@ class LosslessTwinTest {
         .isIn("0", MARKED);
   }
 
-  private void importLedger(TimeRange range, long delay) {
-    Duration after = Duration.of(delay, ChronoUnit.MICROS);
-    lossy.load("ledger", LoadState.Kind.IMPORT, range, after, within(range));
-  }
-
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void aWeekOfRowsDatedAtMidnightHasSevenDaysInEveryZone(int seed) {
-    open(seed);
-    List<String> near = List.of("Europe/London", "Europe/Lisbon", "Atlantic/Azores", "CET");
-    List<String> all = ZoneId.getAvailableZoneIds().stream().sorted().toList();
-    ZoneId zone = ZoneId.of(pick(seed % 3 == 0 ? near : all));
-    try {
-      whole.define(ledger(zone.getId(), "window: 7d, hop: 1d"));
-    } catch (FurrowException refusal) {
-      assertThat(refusal).hasMessageContaining("`window: 7d12h`");
-      whole.define(ledger(zone.getId(), "window: 7d12h"));
-    }
-    List<Long> midnights =
-        LocalDate.of(2026, 3, 1)
-            .datesUntil(LocalDate.of(2026, 11, 15))
-            .map(day -> day.atStartOfDay(zone).toEpochSecond() * SECOND)
-            .toList();
-    midnights.forEach(time -> events.add(new Event(0, events.size() + 1, time)));
-
-    for (int from = 0, to = 10; to < midnights.size(); from = to, to += 6) {
-      TimeRange range = new TimeRange(midnights.get(from), midnights.get(to));
-      whole.load("ledger", LoadState.Kind.LOAD, range, null, within(range));
-      assertThat(shown(() -> whole.readWaiting(whole.plan("booked@v1:days"), 0)))
-          .as("the week up to %s in %s", Times.format(range.to()), zone)
-          .isEqualTo("7");
-    }
-  }
-
-  @Test
-  @KnownBug(failsWith = "an earlier week")
-  void andSoHasOneThatIsReadBeforeTheNewestLoadsEnd() {
-    open(0);
-    whole.define(ledger("UTC", "window: 7d12h"));
-    for (long midnight = FIRST; midnight < START; midnight += DAY) {
-      events.add(new Event(0, events.size() + 1, midnight));
-    }
-    TimeRange range = new TimeRange(FIRST, START);
-    long loaded = whole.load("ledger", LoadState.Kind.LOAD, range, null, within(range));
-
-    assertThat(shown(() -> whole.read(whole.plan("booked@v1:days"), 0, START - 18 * HOUR, loaded)))
-        .as("an earlier week")
-        .isEqualTo("7");
-  }
-
-  private static String ledger(String zone, String window) {
-    return """
-        sources:
-          - {name: ledger, team: cards, entity: borrower, id: id, time: at, time_zone: '%s',
-             feed: batch, max_lag: 9000d, fields: {amount: long}}
-        views:
-          - {name: booked, version: 1, team: cards, source: ledger, features: {
-              total: {agg: sum, of: amount, window: 3d}, days: {agg: count, %s}}}
-        """
-        .formatted(zone, window);
-  }
-
-  private void open(int seed) {
-    random = new SplittableRandom(seed);
-    whole = new Shard(folder.resolve("whole"));
-    lossy = new Shard(folder.resolve("lossy"));
-  }
-
-  private void both(Consumer<Shard> step) {
-    Stream.of(whole, lossy).forEach(step);
-  }
-
-  /** In whole minutes, so that no row or hop lies in the second that a load takes. */
-  private void pass(long time) {
-    now = time < MINUTE ? now + time : (now + time) / MINUTE * MINUTE + 10 * SECOND;
-    both(shard -> shard.advanceTo(now));
-  }
-
-  private <T> T pick(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
-  }
-
-  private Values train(Plan plan, int entity, long ago, long asOf) {
-    EntityKey key = EntityKey.of(entity);
-    return lossy.evaluator.train(
-        plan, lossy.catalog(), lossy.store, key, asOf - ago, asOf, lossy.now(), Inputs.NONE);
-  }
-
   private static void send(Shard shard, List<Event> rows) {
     if (!rows.isEmpty()) {
       shard.stream("events", lines(rows.stream()));
       shard.stream("profile@v1", lines(rows.stream()));
     }
-  }
-
-  private String within(TimeRange range) {
-    return lines(events.stream().filter(event -> range.contains(event.time())));
-  }
-
-  private static String lines(Stream<Event> rows) {
-    return rows.map(
-            row ->
-                "{\"borrower\":%d,\"id\":%d,\"at\":\"%s\",\"amount\":%d}\n"
-                    .formatted(row.entity(), row.id(), Times.format(row.time()), row.id()))
-        .collect(Collectors.joining());
-  }
-
-  private static String shown(Supplier<Values> read) {
-    try {
-      Values values = read.get();
-      return values.isDegraded() || values.firstNotAvailable() >= 0
-          ? MARKED
-          : Shard.shown(values).getFirst();
-    } catch (FurrowException e) {
-      e.rethrowUnless(ErrorCode.GONE);
-      return MARKED;
-    }
-  }
-
-  private static String describe(String ref, long ago, long asOf) {
-    return "%s ago %s at %s".formatted(ref, Durations.formatMicros(ago), Times.format(asOf));
   }
 }

@@ -30,6 +30,16 @@ record NaiveAggregate(
             .thenComparing(event -> event.id().toString());
   }
 
+  /**
+   * @param time that is read
+   * @param loadedTo the end of a batch source's loads, or else {@link Times#NEVER}
+   */
+  record End(long time, long loadedTo) {
+    End(long time) {
+      this(time, Times.NEVER);
+    }
+  }
+
   record Filter(String text, Predicate<Event> test) {}
 
   /** A field or an expression, and its value in an event, or null. */
@@ -49,19 +59,27 @@ record NaiveAggregate(
   }
 
   /** The events that match, out of an entity's visible ones in order. */
-  List<Event> rows(List<Event> visible, long time) {
-    return withValues(passing(visible, time));
+  List<Event> rows(List<Event> visible, End end) {
+    return withValues(passing(visible, end));
   }
 
   private List<Event> withValues(List<Event> events) {
     return events.stream().filter(event -> of == null || of.value().apply(event) != null).toList();
   }
 
-  private List<Event> passing(List<Event> visible, long time) {
+  private List<Event> passing(List<Event> visible, End end) {
     return visible.stream()
-        .filter(event -> event.time() <= time && isAfterStart(event.time(), time))
+        .filter(event -> isWithin(event.time(), end))
         .filter(where.test())
         .toList();
+  }
+
+  private boolean isWithin(long eventTime, End end) {
+    if (end.loadedTo() == Times.NEVER) {
+      return eventTime <= end.time() && isAfterStart(eventTime, end.time());
+    }
+    long until = Math.min(end.time() + 1, end.loadedTo());
+    return eventTime < until && isAfterStart(eventTime, hop == 0 ? until - 1 : until);
   }
 
   private boolean isAfterStart(long eventTime, long time) {
@@ -72,8 +90,9 @@ record NaiveAggregate(
   }
 
   /** Fails unless that is the value at a time, or as near as an approximate one must be. */
-  void check(Object actual, List<Event> visible, long time) {
-    List<Event> events = passing(visible, time);
+  void check(Object actual, List<Event> visible, End end) {
+    long time = Math.min(end.time(), end.loadedTo());
+    List<Event> events = passing(visible, end);
     int first = newest == 0 ? 0 : Math.max(0, events.size() - newest);
     Object expected = value(withValues(events.subList(first, events.size())), time);
     if (expected instanceof BigDecimal number

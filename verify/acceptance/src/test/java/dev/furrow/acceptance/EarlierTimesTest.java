@@ -39,7 +39,7 @@ class EarlierTimesTest {
         sources:
           - {name: current, id: id, %1$s, watermark: caught_up, %2$s}
           - {name: behind, id: id, %1$s, watermark: event_time, %2$s}
-          - {name: ledger, id: id, %1$s, feed: batch}
+          - {name: ledger, id: id, %1$s, feed: batch, load_every: 1d}
         views:
           - {name: links, version: 1, %1$s, feed: stream, watermark: caught_up, %2$s, features: {partner: long}}
           - {name: current_v, source: current, %3$s}
@@ -114,8 +114,8 @@ class EarlierTimesTest {
 
     Load load = client.begin(LoadRequest.history("ledger", daysAgo(90, 60), Duration.ofDays(1)));
     load.stage(available(70, 69));
-    assertThatThrownBy(() -> load.stage(available(80, 78)))
-        .hasMessageContainingAll("available_at", "2d", "--available-after");
+    assertThatThrownBy(() -> load.stage(available(80, 77)))
+        .hasMessageContainingAll("available_at", "end of the row's load", "--available-after");
   }
 
   private static Body available(int dated, int availableAt) {

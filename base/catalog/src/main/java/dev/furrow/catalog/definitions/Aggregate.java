@@ -1,6 +1,5 @@
 package dev.furrow.catalog.definitions;
 
-import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
 import java.time.Duration;
 import java.util.Locale;
@@ -60,19 +59,5 @@ public record Aggregate(
     return Stream.concat(
         Stream.ofNullable(of).flatMap(computes(source) ? ExpressionNames::in : Stream::of),
         Stream.ofNullable(where).flatMap(ExpressionNames::in));
-  }
-
-  /** The earliest event time inside the window that ends at {@code eventTime}. */
-  public long firstInstant(long eventTime) {
-    if (window == null) {
-      return Times.BEGINNING;
-    }
-    return firstInstant(eventTime, Times.of(window), hop == null ? 0 : Times.of(hop));
-  }
-
-  /** The same for a window and a hop in microseconds, where a hop of 0 is none. */
-  public static long firstInstant(long eventTime, long window, long hop) {
-    long start = eventTime - window;
-    return hop == 0 ? start + 1 : start - Math.floorMod(start, hop);
   }
 }

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.definitions;
 
+import dev.furrow.catalog.tables.LoadSchedule;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
@@ -19,7 +20,8 @@ public record SourceDefinition(
     TableSchema schema,
     @Nullable StreamSettings stream,
     @Micros long origin,
-    @Nullable Duration maxLag) {
+    @Nullable Duration maxLag,
+    @Nullable LoadSchedule loadSchedule) {
   public String name() {
     return schema.name();
   }

@@ -123,7 +123,16 @@ public final class DefinitionParser {
 
   private SourceDefinition source(Element source) {
     source.allowing(
-        keys(TableParser.keys("id", "fields", "origin", "feed", "max_lag", "retention")));
+        keys(
+            TableParser.keys(
+                "id",
+                "fields",
+                "origin",
+                "feed",
+                "max_lag",
+                "load_every",
+                "load_ends_at",
+                "retention")));
     String name = source.required("name").name();
     declare(name, source);
     declareReaders(name, source);
@@ -142,7 +151,8 @@ public final class DefinitionParser {
         schema,
         isStreamed(source, "source", "stream") ? TableParser.stream(source) : null,
         source.optional("origin").map(Element::time).orElse(Times.BEGINNING),
-        source.orNull("max_lag", Element::positiveDuration));
+        source.orNull("max_lag", Element::positiveDuration),
+        LoadScheduleParser.parse(source));
   }
 
   /** Throws if the table has a key that belongs to the other feed. */
@@ -153,7 +163,8 @@ public final class DefinitionParser {
             .map(choice -> choice.oneOf(List.of("batch", "stream")))
             .orElse(byDefault);
     boolean streamed = feed.equals("stream");
-    for (String key : streamed ? List.of("max_lag") : TableParser.STREAM_KEYS) {
+    for (String key :
+        streamed ? List.of("max_lag", "load_every", "load_ends_at") : TableParser.STREAM_KEYS) {
       if (table.optional(key).isPresent()) {
         throw table
             .required(key)

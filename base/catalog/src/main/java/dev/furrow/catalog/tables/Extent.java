@@ -112,16 +112,17 @@ public final class Extent {
   }
 
   /**
-   * Where windows end for a read of {@code time} at {@code asOf}: there, or for a batch source at
-   * the end of its newest load, if that is earlier.
+   * The end of a batch source's newest load, which no window of a read of {@code time} at {@code
+   * asOf} passes. {@link Times#NEVER} if there is none.
    */
-  long windowEnd(long time, long asOf) {
-    long loadedTo = loadedTo(time, asOf);
-    return loadedTo == Times.BEGINNING ? time : Math.min(time, loadedTo);
+  long loadedTo(long time, long asOf) {
+    long end = soFar == null ? Times.BEGINNING : soFar.endFor(time, asOf);
+    return end == Times.BEGINNING ? Times.NEVER : end;
   }
 
-  private long loadedTo(long time, long asOf) {
-    return soFar == null ? Times.BEGINNING : soFar.endFor(time, asOf);
+  /** The last event time that simulated loads have brought, or {@link Times#NEVER}. */
+  public long lastSimulated(long asOf) {
+    return soFar == null ? Times.NEVER : soFar.lastSimulated(asOf);
   }
 
   /**
@@ -131,10 +132,11 @@ public final class Extent {
    * @param asOf the instant that this extent is of, which no {@code ago} moves
    */
   public Needed needs(Needed.Reach reach, long time, long asOf) {
-    long end = windowEnd(time, asOf);
+    long loadedTo = loadedTo(time, asOf);
+    long end = reach.end(time, loadedTo);
     // Before the table existed, an import's end can't stand in for the loads that came after it.
-    boolean endsWithLoad = end == loadedTo(time, asOf) && (existed || byField[0].contains(time));
-    return new Needed(reach.reach(end), end, endsWithLoad ? end - 1 : time);
+    boolean endsWithLoad = loadedTo <= time && (existed || byField[0].contains(time));
+    return new Needed(reach.reach(end), end, endsWithLoad ? loadedTo - 1 : time);
   }
 
   /** Whether a batch source's simulated window may lack rows that serving's would have had. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param count the loader's latest word on what it has sent
  * @param report how it differed from the rows before it; present once it is published
  * @param annex the page of the annex that has its files, options and report, once they have moved
+ * @param schedule for an import into a batch source, the loads that it stands for
  */
 public record Load(
     LoadState state,
@@ -29,7 +30,8 @@ public record Load(
     @Nullable String options,
     @Nullable Count count,
     @Nullable LoadReport report,
-    @Nullable String annex) {
+    @Nullable String annex,
+    @Nullable LoadSchedule schedule) {
 
   public static final Comparator<Load> BY_ID = Comparator.comparingLong(Load::id);
 
@@ -68,7 +70,19 @@ public record Load(
       int fieldCount,
       List<File> files,
       @Nullable String options) {
-    this(state, tableId, author, begunAt, expiresAt, fieldCount, files, options, null, null, null);
+    this(
+        state,
+        tableId,
+        author,
+        begunAt,
+        expiresAt,
+        fieldCount,
+        files,
+        options,
+        null,
+        null,
+        null,
+        null);
   }
 
   public long id() {
@@ -100,9 +114,36 @@ public record Load(
     return withCount(null).with(Times.NEVER, Times.NEVER, Times.NEVER, false, null);
   }
 
+  public Load standingFor(@Nullable LoadSchedule loads) {
+    return new Load(
+        state,
+        tableId,
+        author,
+        begunAt,
+        expiresAt,
+        fieldCount,
+        files,
+        options,
+        count,
+        report,
+        annex,
+        loads);
+  }
+
   public Load renewed(long until) {
     return new Load(
-        state, tableId, author, begunAt, until, fieldCount, files, options, count, report, annex);
+        state,
+        tableId,
+        author,
+        begunAt,
+        until,
+        fieldCount,
+        files,
+        options,
+        count,
+        report,
+        annex,
+        schedule);
   }
 
   public Load withCount(@Nullable Count count) {
@@ -117,7 +158,8 @@ public record Load(
         options,
         count,
         report,
-        annex);
+        annex,
+        schedule);
   }
 
   public Load withFilesAbridged() {
@@ -132,7 +174,8 @@ public record Load(
         options,
         count,
         report,
-        annex);
+        annex,
+        schedule);
   }
 
   /** It keeps its report's counts if it met a stream, since gates add those up. */
@@ -152,7 +195,8 @@ public record Load(
         null,
         count,
         counts,
-        page);
+        page,
+        schedule);
   }
 
   public Load sealed(long time) {
@@ -198,6 +242,7 @@ public record Load(
         options,
         count,
         report,
-        annex);
+        annex,
+        schedule);
   }
 }

@@ -19,9 +19,15 @@ import org.jspecify.annotations.Nullable;
  */
 record LoadedSoFar(long servedEnd, List<Imported> simulated, boolean inOrder) {
   /** Event times whose rows come from one import. */
-  record Imported(TimeRange range, @Nullable Duration delay) {
+  record Imported(TimeRange range, @Nullable Duration delay, @Nullable LoadSchedule schedule) {
+    /** Each of the loads that it stands for arrives so long after its end. */
     long arrivedBy(long asOf) {
-      return asOf - (delay == null ? 0 : Times.of(delay));
+      long due = asOf - (delay == null ? 0 : Times.of(delay));
+      return schedule == null ? due : schedule.startOfLoadWith(due);
+    }
+
+    boolean isKnownAt(long asOf) {
+      return delay != null && (schedule != null || arrivedBy(asOf) >= range.to());
     }
   }
 
@@ -32,7 +38,7 @@ record LoadedSoFar(long servedEnd, List<Imported> simulated, boolean inOrder) {
     for (Load load : batches.simulated().reversed()) {
       TimeRange range = load.state().range();
       for (TimeRange own : inOrder ? taken.gaps(range) : List.of(range)) {
-        simulated.add(new Imported(own, load.state().availableAfter()));
+        simulated.add(new Imported(own, load.state().availableAfter(), load.schedule()));
       }
       taken = taken.plus(range);
     }
@@ -61,15 +67,21 @@ record LoadedSoFar(long servedEnd, List<Imported> simulated, boolean inOrder) {
     return end;
   }
 
+  /** An import has the rows at a simulated load's end, which serving got only with the next. */
+  long lastSimulated(long asOf) {
+    long end = endAt(asOf);
+    return inOrder && end > servedEnd ? end - 1 : Times.NEVER;
+  }
+
   /**
-   * Whether a window has imported times that had not arrived. An import with no delay of its own
-   * does not say how far they had.
+   * Whether a window has imported times that had not arrived. An import of an earlier release does
+   * not say how far they had.
    */
   boolean mayCutShort(Needed window, long asOf) {
     for (int i = 0; inOrder && i < simulated.size(); i++) {
       Imported part = simulated.get(i);
       long first = Math.max(window.first(), part.range().from());
-      if (part.delay() != null || part.range().to() <= servedEnd) {
+      if (part.isKnownAt(asOf) || part.range().to() <= servedEnd) {
         first = Math.max(first, part.arrivedBy(asOf) + 1);
       }
       if (first <= window.last() && first < part.range().to()) {

@@ -1,5 +1,8 @@
 package dev.furrow.catalog.tables;
 
+import dev.furrow.catalog.views.Window;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The event times that one value needs of its table. Only {@link Extent#needs} works them out.
  *
@@ -13,5 +16,12 @@ public record Needed(long first, long end, long last) {
   public interface Reach {
     /** The earliest event time that counts, if the last is {@code end}. */
     long reach(long end);
+
+    @Nullable Window window();
+
+    /** See {@link Window#end}. */
+    default long end(long time, long loadedTo) {
+      return window() instanceof Window window ? window.end(time, loadedTo) : time;
+    }
   }
 }

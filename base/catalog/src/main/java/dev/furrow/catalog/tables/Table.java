@@ -6,6 +6,7 @@ import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.core.Field;
+import dev.furrow.core.LocalDays;
 import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param unposted for a source without a topic, the acceptance times at which it is known never to
  *     have been posted a row. Absent for one of an earlier release, until its shards are asked.
  * @param formerStream what fed a source before it was declared a batch source
+ * @param loadSchedule that of a batch source, if it declares one
  */
 public record Table(
     TableSchema schema,
@@ -49,7 +51,8 @@ public record Table(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean httpBesideKafka,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration formerMaxFuture,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TimeRange unposted,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerStream formerStream) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerStream formerStream,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LoadSchedule loadSchedule) {
 
   /** A stream that answers for the acceptance times before {@code until}. */
   public record FormerStream(@Micros long until, StreamSettings settings) {}
@@ -85,6 +88,7 @@ public record Table(
         maxLag,
         List.of(),
         false,
+        null,
         null,
         null,
         null);
@@ -237,7 +241,8 @@ public record Table(
         httpBesideKafka,
         formerMaxFuture,
         times,
-        former);
+        former,
+        loadSchedule);
   }
 
   /** The acceptance times at which its feed, or what is known of it, changed. */
@@ -263,7 +268,31 @@ public record Table(
         true,
         formerMaxFuture,
         unposted,
-        formerStream);
+        formerStream,
+        loadSchedule);
+  }
+
+  public Table withLoadSchedule(@Nullable LoadSchedule schedule) {
+    return new Table(
+        schema,
+        kind,
+        team,
+        createdAt,
+        fieldsAddedAt,
+        origin,
+        stream,
+        maxLag,
+        formerRules,
+        httpBesideKafka,
+        formerMaxFuture,
+        unposted,
+        formerStream,
+        schedule);
+  }
+
+  /** Those of its {@code time_zone}. */
+  public @Nullable LocalDays days() {
+    return schema.timeRules().zone() instanceof String zone ? LocalDays.of(zone) : null;
   }
 
   public Table withStream(StreamSettings next) {
@@ -284,7 +313,8 @@ public record Table(
         httpBesideKafka,
         formerMaxFuture,
         unposted,
-        formerStream);
+        formerStream,
+        loadSchedule);
   }
 
   /** See {@link StreamSettings#alwaysCurrent}. */
@@ -372,7 +402,8 @@ public record Table(
         httpBesideKafka,
         formerMaxFuture,
         unposted,
-        formerStream);
+        formerStream,
+        loadSchedule);
   }
 
   private long keyedUntil(@Nullable Partitions topic) {

@@ -259,12 +259,12 @@ public final class TableHistory {
     return at(asOf).loaded().end();
   }
 
-  /** See {@link Extent#windowEnd}. With a later snapshot, as a training set simulates it. */
-  public long windowEnd(long time, long asOf, long snapshot) {
+  /** See {@link Extent#loadedTo}. With a later snapshot, as a training set simulates it. */
+  public long loadedTo(long time, long asOf, long snapshot) {
     if (!table.isBatchSource()) {
-      return time;
+      return Times.NEVER;
     }
-    return (snapshot == asOf ? at(asOf) : simulated(asOf, snapshot)).windowEnd(time, asOf);
+    return (snapshot == asOf ? at(asOf) : simulated(asOf, snapshot)).loadedTo(time, asOf);
   }
 
   /** Where its history begins at {@code asOf}, or {@link Times#NEVER} if it has none. */

@@ -6,6 +6,7 @@ import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Needed;
 import dev.furrow.core.FeatureRef;
+import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,16 @@ public record Feature(FeatureRef ref, View view, int index, long ago) implements
 
   /** The event time at which it is read for a request at {@code time}. */
   public long readAt(long time) {
-    return time - ago;
+    return daysOfAgo().minus(time, ago);
+  }
+
+  /** The calendar in which its {@code ago} counts. */
+  public LocalDays daysOfAgo() {
+    return LocalDays.areWhole(ago) && state().days() instanceof LocalDays own ? own : LocalDays.UTC;
+  }
+
+  public Feature withAgo(long micros) {
+    return new Feature(ref, view, index, micros);
   }
 
   /** What a request at {@code time} needs of its table, which holds that much at {@code asOf}. */
@@ -55,7 +65,11 @@ public record Feature(FeatureRef ref, View view, int index, long ago) implements
     if (view.definition() instanceof StoredView stored) {
       return stored.ttl() == null ? Times.BEGINNING : time - Times.of(stored.ttl());
     }
-    Aggregate aggregate = aggregate();
-    return aggregate == null ? time : aggregate.firstInstant(time);
+    return window() instanceof Window window ? window.start(time) : time;
+  }
+
+  @Override
+  public @Nullable Window window() {
+    return aggregate() instanceof Aggregate own ? Window.of(own, state(), Times.BEGINNING) : null;
   }
 }

@@ -29,6 +29,7 @@ public final class Events {
           SCHEMA,
           new StreamSettings(null, Times.NEVER, Watermark.CAUGHT_UP),
           Times.NEVER,
+          null,
           null);
 
   public static final Command DEFINE =

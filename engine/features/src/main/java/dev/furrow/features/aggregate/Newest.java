@@ -1,12 +1,12 @@
 package dev.furrow.features.aggregate;
 
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Condition;
 import dev.furrow.features.fold.Fold;
 import dev.furrow.features.fold.FoldPlan;
 import dev.furrow.features.fold.Measure;
 import dev.furrow.features.fold.NewestRows;
-import dev.furrow.features.fold.Window;
 import java.util.List;
 
 /**

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.Times;
 import dev.furrow.store.Block;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.catalog.views.Window;
 import org.jspecify.annotations.Nullable;
 
 /** Computes checkpoints: the measures of some whole blocks. It belongs to one thread. */

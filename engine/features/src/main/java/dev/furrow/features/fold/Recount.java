@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Condition;
 import dev.furrow.features.expr.Expr;

@@ -1,6 +1,8 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.Bytes;
+import dev.furrow.core.LocalDays;
 import dev.furrow.core.TimeRange;
 import dev.furrow.features.fold.CheckpointLayout.Reading;
 import dev.furrow.store.Summary;
@@ -43,7 +45,7 @@ public final class SummaryLayout {
   private SummaryLayout(byte[] encoded) {
     int firstPage = 0;
     for (Bytes.Reader in = new Bytes.Reader(encoded); in.remaining() > 0; ) {
-      Window window = new Window(in.int64(), in.int64(), in.int64());
+      Window window = readWindow(in);
       CheckpointLayout pages = CheckpointLayout.decode(in.sized());
       sections.put(window, new Section(pages, firstPage));
       firstPage += pages.pageCount();
@@ -67,10 +69,30 @@ public final class SummaryLayout {
   static byte[] encode(Window[] windows, List<CheckpointLayout> pages) {
     Bytes.Writer out = new Bytes.Writer();
     for (int i = 0; i < windows.length; i++) {
-      out.int64(windows[i].length()).int64(windows[i].hop()).int64(windows[i].origin());
+      write(windows[i], out);
       out.sized(pages.get(i).encode());
     }
     return out.toArray();
+  }
+
+  /** An inverted hop says that a zone follows. A batch source has no summaries. */
+  private static void write(Window window, Bytes.Writer out) {
+    LocalDays days = window.days();
+    out.int64(window.length())
+        .int64(days == null ? window.hop() : ~window.hop())
+        .int64(window.origin());
+    if (days != null) {
+      out.string(days.name());
+    }
+  }
+
+  private static Window readWindow(Bytes.Reader in) {
+    long length = in.int64();
+    long hop = in.int64();
+    long origin = in.int64();
+    return hop < 0
+        ? new Window(length, ~hop, origin, LocalDays.of(in.string()), false)
+        : new Window(length, hop, origin, null, false);
   }
 
   /** The event time at which a window's edge ends, and its pages take over. */

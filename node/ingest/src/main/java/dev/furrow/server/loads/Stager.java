@@ -1,6 +1,7 @@
 package dev.furrow.server.loads;
 
 import dev.furrow.catalog.tables.Load;
+import dev.furrow.catalog.tables.LoadSchedule;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Durations;
 import dev.furrow.core.FurrowException;
@@ -169,7 +170,7 @@ final class Stager {
               schema, origin, batch.eventTime(row), batch.isRetraction(row));
           requireAvailability(load, batch.availableAt(row) != Times.NEVER);
           if (table.isBatchSource()) {
-            requireOnTime(load, batch.eventTime(row), batch.availableAt(row));
+            requireOnTime(begun, batch.eventTime(row), batch.availableAt(row));
           }
         });
     Present.requireNotFuture(timeline, schema, batch);
@@ -201,14 +202,17 @@ final class Stager {
   }
 
   /** A later row would be missing from a window that training takes for whole. */
-  private static void requireOnTime(LoadState load, long eventTime, long availableAt) {
-    if (availableAt != Times.NEVER
-        && load.availableAfter() instanceof Duration delay
-        && availableAt - eventTime > Times.of(delay)) {
+  private static void requireOnTime(Load load, long eventTime, long availableAt) {
+    if (availableAt == Times.NEVER || !(load.state().availableAfter() instanceof Duration delay)) {
+      return;
+    }
+    long end =
+        load.schedule() instanceof LoadSchedule loads ? loads.endOfLoadWith(eventTime) : eventTime;
+    if (availableAt - end > Times.of(delay)) {
       throw RowChecks.inField(
           RowReader.AVAILABLE_AT,
-          "is %s after the row's time, so a batch source's windows would lack the row; import with an --available-after of at least that"
-              .formatted(Durations.formatMicros(availableAt - eventTime)));
+          "is %s after the end of the row's load, so a batch source's windows would lack the row; import with an --available-after of at least that"
+              .formatted(Durations.formatMicros(availableAt - end)));
     }
   }
 

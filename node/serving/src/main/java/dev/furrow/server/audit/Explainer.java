@@ -289,7 +289,7 @@ public final class Explainer {
                 key,
                 whose,
                 part.refs(),
-                then - part.ago(),
+                part.readAt(then),
                 then,
                 question.now(),
                 question.events(),

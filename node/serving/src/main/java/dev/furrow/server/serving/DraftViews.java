@@ -80,7 +80,15 @@ public record DraftViews(List<View> views, String digest) {
     List<FeatureState> states = new ArrayList<>(view.states());
     states
         .subList(before == null ? 0 : before.states().size(), states.size())
-        .replaceAll(one -> new FeatureState(one.definedAt(), time, one.lastField(), one.uses()));
+        .replaceAll(
+            one ->
+                new FeatureState(
+                    one.definedAt(),
+                    time,
+                    one.lastField(),
+                    one.uses(),
+                    one.days(),
+                    one.overLoads()));
     return view.withStates(states);
   }
 

@@ -158,7 +158,7 @@ public final class Gatherer {
   public Others probe(Plan plan, ShardStore store, EntityKey anyone, long asOf) {
     List<Column> columns = new ArrayList<>();
     for (PlanPart part : plan.parts()) {
-      Answer answer = reader.probe(part, store, new Lookup(anyone, asOf - part.ago(), asOf));
+      Answer answer = reader.probe(part, store, new Lookup(anyone, part.readAt(asOf), asOf));
       columns.add(new Column(new EntityKey[] {anyone}, new Answer[] {answer}));
     }
     return join(plan, columns, 0);
@@ -252,7 +252,7 @@ public final class Gatherer {
         share.rows().add(row);
         share
             .lookups()
-            .add(new Lookup(key, asks.get(row).eventTime() - part.ago(), asks.get(row).asOf()));
+            .add(new Lookup(key, part.readAt(asks.get(row).eventTime()), asks.get(row).asOf()));
       }
     }
     List<CompletableFuture<?>> calls = new ArrayList<>();

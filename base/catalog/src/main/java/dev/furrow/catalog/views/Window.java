@@ -1,0 +1,69 @@
+package dev.furrow.catalog.views;
+
+import dev.furrow.catalog.definitions.Aggregate;
+import dev.furrow.core.LocalDays;
+import dev.furrow.core.Times;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event times that an aggregate covers.
+ *
+ * @param length in microseconds, or {@link Times#NEVER} for all time since the origin
+ * @param hop 0 for none
+ * @param days present if the length or the hop counts a zone's days
+ * @param overLoads see {@link FeatureState#overLoads}
+ */
+public record Window(
+    long length, long hop, long origin, @Nullable LocalDays days, boolean overLoads) {
+  public static final Window ALL_TIME = sliding(Times.NEVER);
+
+  public static Window of(Aggregate aggregate, FeatureState state, long origin) {
+    long length = aggregate.window() == null ? Times.NEVER : Times.of(aggregate.window());
+    long hop = aggregate.hop() == null ? 0 : Times.of(aggregate.hop());
+    boolean countsDays = LocalDays.areWhole(length) || LocalDays.areWhole(hop);
+    return new Window(length, hop, origin, countsDays ? state.days() : null, state.overLoads());
+  }
+
+  public static Window sliding(long length) {
+    return new Window(length, 0, Times.BEGINNING, null, false);
+  }
+
+  /** The most time that it spans while no clocks change, or {@link Times#NEVER} without a limit. */
+  public long reach() {
+    return length == Times.NEVER ? length : length + hop;
+  }
+
+  /** The first instant in the window whose last is {@code end}. */
+  public long start(long end) {
+    if (length == Times.NEVER) {
+      return origin;
+    }
+    long first = days == null ? end - length + 1 : days.firstOf(length, end);
+    if (hop == 0) {
+      return first;
+    }
+    long edge = overLoads ? first : first - 1;
+    return days == null ? edge - Math.floorMod(edge, hop) : days.floor(edge, hop);
+  }
+
+  /**
+   * The last instant in the window of a read at {@code time}.
+   *
+   * @param loadedTo where a batch source's newest load ends, or else {@link Times#NEVER}
+   */
+  public long end(long time, long loadedTo) {
+    long last = Math.min(time, overLoads ? loadedTo - 1 : loadedTo);
+    return wholeDays() instanceof LocalDays whole ? whole.floor(last + 1, Times.DAY) - 1 : last;
+  }
+
+  /** Equal for the windows that always have the same {@link #end}. */
+  public record Ending(boolean overLoads, @Nullable LocalDays wholeDays) {}
+
+  public Ending ending() {
+    return new Ending(overLoads, wholeDays());
+  }
+
+  private @Nullable LocalDays wholeDays() {
+    return overLoads && LocalDays.areWhole(hop) ? days : null;
+  }
+}

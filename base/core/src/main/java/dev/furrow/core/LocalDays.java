@@ -1,0 +1,94 @@
+package dev.furrow.core;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A zone's calendar. A span of whole days goes by what its clocks show, and any other by the time
+ * that passes. No result moves back as its argument moves on, which folds rely on.
+ */
+public record LocalDays(ZoneId zone) {
+  public static final LocalDays UTC = new LocalDays(ZoneOffset.UTC);
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static LocalDays of(String zone) {
+    return new LocalDays(ZoneId.of(zone).normalized());
+  }
+
+  @JsonValue
+  public String name() {
+    return zone.getId();
+  }
+
+  public static boolean areWhole(long span) {
+    return span != 0 && span % Times.DAY == 0;
+  }
+
+  /** The time that lies a span earlier. */
+  public long minus(long time, long span) {
+    return areWhole(span) ? whenShown(shownAt(time) - span) : time - span;
+  }
+
+  /** The first instant of the span that ends with {@code last}. */
+  public long firstOf(long span, long last) {
+    return areWhole(span) ? whenShown(shownAt(last) - span + 1) : last - span + 1;
+  }
+
+  /** Rounds down to a multiple of a step since 1970. */
+  public long floor(long time, long step) {
+    long shown = areWhole(step) ? shownAt(time) : time;
+    long rounded = shown - Math.floorMod(shown, step);
+    return areWhole(step) ? whenShown(rounded) : rounded;
+  }
+
+  /** The latest that the clocks have shown by a time, as if it were in UTC. */
+  public long shownAt(long time) {
+    if (zone instanceof ZoneOffset fixed) {
+      return time + micros(fixed);
+    }
+    Instant instant = Instant.ofEpochSecond(Math.floorDiv(time, Times.SECOND));
+    long shown = time + micros(zone.getRules().getOffset(instant));
+    ZoneOffsetTransition back = changeAround(shown);
+    return back != null && time >= instantOf(back)
+        ? instantOf(back) + micros(back.getOffsetBefore()) - 1
+        : shown;
+  }
+
+  /** When the clocks first showed this, or skipped it. */
+  public long whenShown(long shown) {
+    if (zone instanceof ZoneOffset fixed) {
+      return shown - micros(fixed);
+    }
+    ZoneOffsetTransition skip = changeAround(shown - 1);
+    if (skip != null && skip.isGap()) {
+      // A skipped midnight's rows are dated at the change, so that day's other times follow it.
+      long midnight = shown - Math.floorMod(shown, Times.DAY);
+      boolean skipsMidnight = midnight >= instantOf(skip) + micros(skip.getOffsetBefore());
+      return instantOf(skip) + (skipsMidnight && shown > midnight ? 1 : 0);
+    }
+    return shown - micros(zone.getRules().getOffset(dateTime(shown)));
+  }
+
+  private @Nullable ZoneOffsetTransition changeAround(long shown) {
+    return zone.getRules().getTransition(dateTime(shown));
+  }
+
+  /** To the second. */
+  public static LocalDateTime dateTime(long shown) {
+    return LocalDateTime.ofEpochSecond(Math.floorDiv(shown, Times.SECOND), 0, ZoneOffset.UTC);
+  }
+
+  private static long instantOf(ZoneOffsetTransition change) {
+    return change.toEpochSecond() * Times.SECOND;
+  }
+
+  private static long micros(ZoneOffset offset) {
+    return offset.getTotalSeconds() * Times.SECOND;
+  }
+}

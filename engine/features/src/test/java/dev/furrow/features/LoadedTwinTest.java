@@ -1,0 +1,237 @@
+package dev.furrow.features;
+
+import static dev.furrow.core.Times.DAY;
+import static dev.furrow.core.Times.HOUR;
+import static dev.furrow.core.Times.MINUTE;
+import static dev.furrow.core.Times.SECOND;
+import static dev.furrow.features.Shard.START;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.furrow.core.Level;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A batch source whose twin is loaded on time. The calendar is the oracle of what a week has. */
+class LoadedTwinTest extends Twins {
+  private static final List<String> AWKWARD_ZONES =
+      List.of(
+          "Europe/London",
+          "Atlantic/Azores",
+          "America/Santiago",
+          "America/Havana",
+          "Australia/Lord_Howe",
+          "UTC");
+  private static final List<Long> DELAYS = List.of(0L, 5 * HOUR, DAY, 3 * DAY);
+
+  private ZoneId zone = ZoneId.of("Europe/London");
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void trainingOnImportsEqualsServingTheLoads(int seed) {
+    open(seed, seed % 4 == 0 ? Level.V0_4 : Level.NEWEST);
+    pickZone();
+    both(shard -> shard.define(ledger("")));
+    both(Twins::finishUpgrade);
+    NavigableSet<Long> ends = scheduleLoads();
+    long first = ends.floor(START - 45 * DAY);
+    long border = ends.floor(START + random.nextLong(30 * DAY));
+    long last = ends.ceiling(START + 48 * DAY);
+    long olderDelay = pick(DELAYS);
+    long newerDelay = random.nextBoolean() ? olderDelay : pick(DELAYS);
+    for (long time = first; time < last; time += 3 * HOUR) {
+      add(time);
+      add(ends.floor(time));
+    }
+    // A loader can only go as far as all rows have come.
+    for (long loaded = first; now < START + 40 * DAY; instants.add(now)) {
+      pass(HOUR + random.nextLong(7 * DAY));
+      long due = now - olderDelay < border ? now - olderDelay : Math.max(border, now - newerDelay);
+      if (loaded < ends.floor(due)) {
+        load(whole, loaded, ends.floor(due));
+        loaded = ends.floor(due);
+      }
+      pass(SECOND);
+    }
+    pass(50 * DAY);
+    if (random.nextBoolean()) {
+      importLedger(first, last, pick(List.of(0L, 20 * DAY)));
+    }
+    importLedger(first, border, olderDelay);
+    importLedger(border, last, newerDelay);
+
+    for (String feature : List.of("total", "hours", "idle", "days", "hopping")) {
+      for (String ago : AGOS) {
+        String ref = "booked@v1:" + feature + ago;
+        for (long asOf : instants) {
+          assertThat(trained(lossy, ref, 0, asOf))
+              .as("%s at %s in %s", ref, Times.format(asOf), zone)
+              .isNotEqualTo(MARKED)
+              .isEqualTo(served(whole, ref, 0, asOf, asOf));
+        }
+      }
+    }
+  }
+
+  /** Declares a schedule, and returns where its loads end. */
+  private NavigableSet<Long> scheduleLoads() {
+    String every = pick(List.of("1h", "6h", "1d", "1d", "7d", "month"));
+    boolean isPlaced = every.equals("7d") || random.nextBoolean();
+    LocalDateTime one =
+        LocalDateTime.of(
+            2026,
+            10,
+            isPlaced ? 1 + random.nextInt(31) : 1,
+            isPlaced ? pick(List.of(0, 5, 18)) : 0,
+            0);
+    if (every.endsWith("h")) {
+      // Elsewhere the change of the clocks leaves open when such a job runs.
+      zone = ZoneId.of(pick(List.of("Europe/London", "America/New_York", "Asia/Kathmandu")));
+    }
+    String placed = isPlaced ? "load_ends_at: %s,".formatted(Times.format(instantOf(one))) : "";
+    both(shard -> shard.define(ledger("load_every: %s, %s".formatted(every, placed))));
+    NavigableSet<Long> ends = new TreeSet<>(List.of(instantOf(one)));
+    for (long n = 1; ends.last() < START + 100 * DAY; n++) {
+      ends.add(
+          switch (every) {
+            case "1h" -> ends.last() + HOUR;
+            case "6h" -> instantOf(one.plusHours(6 * n));
+            case "1d" -> instantOf(one.plusDays(n));
+            case "7d" -> instantOf(one.plusWeeks(n));
+            default -> instantOf(one.plusMonths(n));
+          });
+    }
+    return ends;
+  }
+
+  @Test
+  void anImportThatKnowsNoScheduleIsRefusedOrMarked() {
+    open(0, Level.V0_4);
+    lossy.define(ledger(""));
+    LocalDate.of(2027, 1, 30)
+        .datesUntil(LocalDate.of(2027, 3, 1))
+        .forEach(day -> add(midnight(day)));
+    pass(DAY);
+    importLedger(FIRST, START, DAY);
+    long label = START - 5 * DAY + 6 * HOUR;
+    long oldSnapshot = lossy.now();
+    finishUpgrade(lossy);
+
+    assertThat(trained(lossy, "booked@v1:hopping", 0, label)).isEqualTo(MARKED);
+    assertThat(shown(() -> lossy.train(lossy.plan("booked@v1:hopping"), 0, label, oldSnapshot)))
+        .isEqualTo("8");
+    assertThatThrownBy(() -> importLedger(FIRST, START, HOUR))
+        .hasMessageContaining("`load_every: 1d`");
+
+    lossy.define(ledger("load_every: 1d,"));
+    importLedger(FIRST, START, HOUR);
+    lossy.define(ledger("load_every: 1h,"));
+    assertThat(trained(lossy, "booked@v1:hopping", 0, label)).isEqualTo("7");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aWeekOfRowsDatedAtMidnightHasItsSevenDaysInEveryZone(int seed) {
+    open(seed, Level.NEWEST);
+    pickZone();
+    whole.define(ledger(""));
+    List<LocalDate> days = LocalDate.of(2026, 2, 1).datesUntil(LocalDate.of(2026, 11, 20)).toList();
+    days.forEach(day -> add(midnight(day)));
+
+    for (int from = 0, to = 25; to < days.size(); from = to, to += 1 + random.nextInt(9)) {
+      long asOf = load(whole, midnight(days.get(from)), midnight(days.get(to)));
+      assertWeekEndsWith(to, "", asOf, asOf);
+      for (int day = Math.max(from, 20); day < to; day++) {
+        long start = midnight(days.get(day));
+        long end = midnight(days.get(day + 1));
+        long time =
+            pick(List.of(start, start + 30 * MINUTE, start + HOUR, end - 30 * MINUTE, end - 1));
+        int ago = random.nextInt(10);
+        assertWeekEndsWith(day + 1 - ago, ago == 0 ? "" : " ago " + ago + "d", time, asOf);
+      }
+    }
+  }
+
+  /** Each day's amount is its number. */
+  private void assertWeekEndsWith(int number, String ago, long time, long asOf) {
+    assertThat(
+            Stream.of("days", "hopping", "total")
+                .map(feature -> served(whole, "booked@v1:" + feature + ago, 0, time, asOf)))
+        .as("%s%s", Instant.ofEpochSecond(time / SECOND).atZone(zone), ago)
+        .containsExactly("7", "7", "" + (3 * number - 3));
+  }
+
+  @Test
+  void aFeatureKeepsItsDaysThroughAnUpgradeAndAChangeOfZone() {
+    open(0, Level.V0_4);
+    finishUpgrade(lossy);
+    both(shard -> shard.define(ledger("")));
+    LocalDate end = LocalDate.of(2026, 4, 2);
+    end.minusDays(20).datesUntil(end).forEach(day -> add(midnight(day)));
+    both(shard -> load(shard, midnight(end.minusDays(20)), midnight(end)));
+    pass(HOUR);
+    finishUpgrade(whole);
+    zone = ZoneId.of("Asia/Tokyo");
+    both(shard -> shard.define(ledger("")));
+
+    assertThat(served(whole, "booked@v1:hopping", 0, now, now)).isEqualTo("8");
+    assertThat(served(lossy, "booked@v1:hopping", 0, now, now)).isEqualTo("7");
+    assertThat(served(lossy, "booked@v1:days", 0, midnight(end.minusDays(1)), now)).isEqualTo("7");
+  }
+
+  private void pickZone() {
+    List<String> all = ZoneId.getAvailableZoneIds().stream().sorted().toList();
+    zone = ZoneId.of(pick(random.nextInt(3) == 0 ? all : AWKWARD_ZONES));
+  }
+
+  private long midnight(LocalDate day) {
+    return instantOf(day.atStartOfDay());
+  }
+
+  private long instantOf(LocalDateTime time) {
+    return time.atZone(zone).toEpochSecond() * SECOND;
+  }
+
+  private void add(long time) {
+    events.add(new Event(0, events.size() + 1, time));
+  }
+
+  private long load(Shard shard, long from, long to) {
+    TimeRange range = new TimeRange(from, to);
+    return shard.load("ledger", LoadState.Kind.LOAD, range, null, within(range));
+  }
+
+  private void importLedger(long from, long to, long delay) {
+    TimeRange range = new TimeRange(from, to);
+    Duration after = Duration.of(delay, ChronoUnit.MICROS);
+    lossy.load("ledger", LoadState.Kind.IMPORT, range, after, within(range));
+  }
+
+  private String ledger(String schedule) {
+    return """
+        sources:
+          - {name: ledger, team: cards, entity: borrower, id: id, time: at, time_zone: '%s', %s
+             feed: batch, max_lag: 9000d, fields: {amount: long, partner: long}}
+        views:
+          - {name: booked, version: 1, team: cards, source: ledger, features: {
+              total: {agg: sum, of: amount, window: 3d}, hours: {agg: count, window: 6h},
+              idle: {agg: time_since_last, window: 2d},
+              days: {agg: count, window: 7d}, hopping: {agg: count, window: 7d, hop: 1d}}}
+        """
+        .formatted(zone, schedule);
+  }
+}
