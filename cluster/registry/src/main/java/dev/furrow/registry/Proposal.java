@@ -4,13 +4,11 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.Json;
 import dev.furrow.core.Level;
 import dev.furrow.core.Micros;
-import dev.furrow.core.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A command for the leader to decide.
  *
- * @param deadline the last time at which it may change anything
  * @param level the newest that its decider knows; lower only in {@link ReleasedEntries}
  */
 public record Proposal(
@@ -19,13 +17,14 @@ public record Proposal(
     @Nullable String idempotencyKey,
     Command command,
     Level level,
-    long deadline) {
+    Validity validity) {
 
   private record Sent(
       long proposedTime,
       Actor actor,
       @Nullable String idempotencyKey,
       Command command,
+      @Micros long sentAt,
       @Micros long deadline) {}
 
   public Proposal(
@@ -34,7 +33,7 @@ public record Proposal(
       @Nullable String idempotencyKey,
       Command command,
       Level level) {
-    this(proposedTime, actor, idempotencyKey, command, level, Times.NEVER);
+    this(proposedTime, actor, idempotencyKey, command, level, Validity.UNLIMITED);
   }
 
   public Proposal(
@@ -44,7 +43,9 @@ public record Proposal(
 
   /** For the way to the leader, which may run another release and has the say on the level. */
   public byte[] encode() {
-    return Json.bytes(new Sent(proposedTime, actor, idempotencyKey, command, deadline));
+    return Json.bytes(
+        new Sent(
+            proposedTime, actor, idempotencyKey, command, validity.sentAt(), validity.deadline()));
   }
 
   public static Proposal decode(byte[] bytes) {
@@ -55,6 +56,6 @@ public record Proposal(
         sent.idempotencyKey(),
         sent.command(),
         Level.NEWEST,
-        sent.deadline());
+        new Validity(sent.sentAt(), sent.deadline()));
   }
 }

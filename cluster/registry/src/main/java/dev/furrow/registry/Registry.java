@@ -86,7 +86,7 @@ public final class Registry {
     if (request != null && remembered.find(request) instanceof Result earlier) {
       return applier.apply(earlier, deliberation.ruling(time, opening));
     }
-    if (at > entry.deadline()) {
+    if (at > entry.validity().deadline()) {
       return applier.apply(Result.Refused.TOO_LATE, deliberation.ruling(time, opening));
     }
     Function<Result, T> conclude =
@@ -99,7 +99,12 @@ public final class Registry {
           return applier.apply(result, deliberation.ruling(time, opening));
         };
     try {
-      return conclude.apply(Rules.decide(deliberation, cuts, remembered, command));
+      Result result = Rules.decide(deliberation, cuts, remembered, command);
+      if (entry.validity().isOvertaken(catalog, deliberation.changes())) {
+        deliberation.withdraw();
+        return applier.apply(Result.Refused.OVERTAKEN, deliberation.ruling(time, opening));
+      }
+      return conclude.apply(result);
     } catch (RuntimeException e) {
       return conclude.apply(Rules.undecidable(deliberation, command, e));
     }

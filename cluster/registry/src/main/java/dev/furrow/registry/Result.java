@@ -66,11 +66,17 @@ public sealed interface Result {
             "this idempotency key was used for a different request; use a new key",
             List.of());
 
-    /** No key keeps this, nor the next, since each asks for another attempt. */
+    /** No key keeps this, nor the next two, since each asks for another attempt. */
     public static final Refused TOO_LATE =
         new Refused(
             ErrorCode.EXPIRED,
             "the change's deadline had passed by the cluster's time; send it again with a later one",
+            List.of());
+
+    public static final Refused OVERTAKEN =
+        new Refused(
+            ErrorCode.EXPIRED,
+            "another change to the same thing was made after this one was sent; send it again if it is still wanted",
             List.of());
 
     public static final Refused CHECK_AGAIN =

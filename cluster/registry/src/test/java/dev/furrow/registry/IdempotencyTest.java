@@ -10,6 +10,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -71,7 +72,18 @@ class IdempotencyTest {
   }
 
   private Outcome rollBackBy(long deadline) {
-    Proposal sent = new Proposal(0, ADMIN, "key", rollingBack(null, false), Level.NEWEST, deadline);
+    return rollBack(Times.NEVER, deadline);
+  }
+
+  private Outcome rollBack(long sentAt, long deadline) {
+    Proposal sent =
+        new Proposal(
+            0,
+            ADMIN,
+            "key",
+            rollingBack(null, false),
+            Level.NEWEST,
+            new Validity(sentAt, deadline));
     return cluster.registry.apply(Proposal.decode(sent.encode()));
   }
 
@@ -84,6 +96,21 @@ class IdempotencyTest {
 
     Result first = rollBackBy(passed + Times.SECOND).result(Result.Moved.class);
     assertThat(rollBackBy(passed).result()).isEqualTo(first);
+  }
+
+  @Test
+  void anAttemptGivesWayToWhatWasDoneAfterItWasSent() {
+    long sentAt = cluster.catalog().audit().getLast().time();
+    cluster.run(
+        ADMIN, new Command.OverrideLag("risk", Duration.ofHours(1), Duration.ofHours(1), "lag"));
+
+    Outcome overtaken = rollBack(sentAt, Times.NEVER);
+    assertThat(overtaken.result()).isEqualTo(Result.Refused.OVERTAKEN);
+    assertThat(overtaken.changes()).isEmpty();
+
+    long sentAgainAt = cluster.catalog().audit().getLast().time();
+    cluster.token("unrelated", "cards", Role.READER);
+    assertThat(rollBack(sentAgainAt, Times.NEVER).result()).isInstanceOf(Result.Moved.class);
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.furrow.net.Transport;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.RegistryNews;
+import dev.furrow.registry.Validity;
 import dev.furrow.timeline.feed.Absences;
 import dev.furrow.timeline.feed.CatalogFetcher;
 import dev.furrow.timeline.feed.Feed;
@@ -409,8 +410,8 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
 
   @Override
   public CompletableFuture<Outcome> submit(
-      Actor actor, @Nullable String idempotencyKey, Command command, long deadline) {
-    return submitter.submit(actor, idempotencyKey, command, deadline);
+      Actor actor, @Nullable String idempotencyKey, Command command, Validity validity) {
+    return submitter.submit(actor, idempotencyKey, command, validity);
   }
 
   @Override

@@ -6,10 +6,10 @@ import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.Futures;
 import dev.furrow.core.ShardMap;
-import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.RegistryNews;
+import dev.furrow.registry.Validity;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -72,15 +72,12 @@ public interface Timeline {
    */
   default CompletableFuture<Outcome> submit(
       Actor actor, @Nullable String idempotencyKey, Command command) {
-    return submit(actor, idempotencyKey, command, Times.NEVER);
+    return submit(actor, idempotencyKey, command, Validity.UNLIMITED);
   }
 
-  /**
-   * The same, but it fails with EXPIRED rather than take effect after the cluster's time {@code
-   * deadline}.
-   */
+  /** The same, but it fails with EXPIRED rather than take effect once it is no longer valid. */
   CompletableFuture<Outcome> submit(
-      Actor actor, @Nullable String idempotencyKey, Command command, long deadline);
+      Actor actor, @Nullable String idempotencyKey, Command command, Validity validity);
 
   /**
    * Completes with {@link #time} once the local catalog has everything that was committed before

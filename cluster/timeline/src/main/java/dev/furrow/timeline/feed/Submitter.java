@@ -11,6 +11,7 @@ import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.Proposal;
 import dev.furrow.registry.Result;
+import dev.furrow.registry.Validity;
 import dev.furrow.timeline.wire.Messages;
 import dev.furrow.timeline.wire.Peers;
 import dev.furrow.timeline.wire.Reply;
@@ -38,7 +39,7 @@ public final class Submitter {
   }
 
   public CompletableFuture<Outcome> submit(
-      Actor actor, @Nullable String key, Command command, long storeBy) {
+      Actor actor, @Nullable String key, Command command, Validity validity) {
     Proposal request =
         new Proposal(
             0,
@@ -46,7 +47,7 @@ public final class Submitter {
             key != null ? key : UUID.randomUUID().toString(),
             command,
             Level.NEWEST,
-            storeBy);
+            validity);
     return CompletableFuture.supplyAsync(
         () -> commit(request.encode()), Thread::startVirtualThread);
   }

@@ -201,7 +201,7 @@ final class Leader {
 
   CompletableFuture<Outcome> submit(Proposal request) {
     return proposer
-        .propose(request.actor(), request.idempotencyKey(), request.command(), request.deadline())
+        .propose(request.actor(), request.idempotencyKey(), request.command(), request.validity())
         .thenCompose(this::onceAllNodesHave);
   }
 

@@ -4,10 +4,10 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
-import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.Proposal;
+import dev.furrow.registry.Validity;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,11 +39,11 @@ final class Proposer {
   }
 
   CompletableFuture<Outcome> propose(Command command) {
-    return propose(Actor.CLUSTER, null, command, Times.NEVER);
+    return propose(Actor.CLUSTER, null, command, Validity.UNLIMITED);
   }
 
   CompletableFuture<Outcome> propose(
-      Actor actor, @Nullable String key, Command command, long deadline) {
+      Actor actor, @Nullable String key, Command command, Validity validity) {
     if (!clock.isReady()) {
       return refuse(ErrorCode.UNAVAILABLE, "the registry's leader has yet to hear enough clocks");
     }
@@ -56,7 +56,7 @@ final class Proposer {
     }
     long time = clock.next(System.nanoTime() / 1_000);
     try {
-      return pipeline.add(new Proposal(time, actor, key, command, Level.NEWEST, deadline));
+      return pipeline.add(new Proposal(time, actor, key, command, Level.NEWEST, validity));
     } catch (RuntimeException e) {
       // A rule's failure is a refusal, so this is a migration's. The log stays as it was.
       LOG.error("The registry can't begin this release's level", e);

@@ -12,6 +12,7 @@ import dev.furrow.registry.Command.PublishLoad;
 import dev.furrow.registry.Result;
 import dev.furrow.server.http.Changes;
 import dev.furrow.server.http.Request;
+import dev.furrow.server.http.Unconfirmed;
 import dev.furrow.server.ingest.Propagation;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -58,6 +59,7 @@ final class Publisher {
       @Nullable Boolean dryRun,
       @JsonUnwrapped LoadReport report) {}
 
+  private final Unconfirmed<Command> unconfirmed = new Unconfirmed<>();
   private final Timeline timeline;
   private final Changes changes;
   private final Propagation propagation;
@@ -111,12 +113,13 @@ final class Publisher {
     recordCount(request, load, options);
     Completeness.requireLoaderFinished(timeline.currentCatalog().load(load.id()));
     changes.submit(request, new Command.SealLoad(load.id()), Result.LoadChanged.class);
-    prepareCopies.accept(load.id());
     for (int attempt = 1; ; attempt++) {
-      long comparedAt = timeline.time();
-      Command publish = options.command(load.id(), comparedAt, report(load, comparedAt, options));
+      boolean isFirst = attempt == 1;
       try {
-        return changes.submit(request, publish, Result.LoadChanged.class);
+        return unconfirmed.settle(
+            request,
+            () -> compare(load, options, isFirst),
+            publish -> changes.submit(request, publish, Result.LoadChanged.class));
       } catch (FurrowException e) {
         if (attempt == ATTEMPTS || !e.reasons().equals(List.of(PublishLoad.COMPARE_AGAIN))) {
           throw e;
@@ -124,6 +127,14 @@ final class Publisher {
         Futures.await(timeline.barrier());
       }
     }
+  }
+
+  private Command compare(Load load, Options options, boolean isFirst) {
+    if (isFirst) {
+      prepareCopies.accept(load.id());
+    }
+    long comparedAt = timeline.time();
+    return options.command(load.id(), comparedAt, report(load, comparedAt, options));
   }
 
   /** Compares the load, unless another call has published it. */

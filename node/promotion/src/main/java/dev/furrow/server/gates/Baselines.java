@@ -34,6 +34,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps in the shards what each version made of its holdout, for monitors to compare with. */
 public final class Baselines {
@@ -58,38 +59,41 @@ public final class Baselines {
   }
 
   /**
-   * Keeps nothing if the holdout is too small for the gate, or can't be evaluated. A baseline can
-   * move an alias, so it is taken only from the model's team, or the one that runs its gate.
+   * Stores the file of a baseline. Null if the holdout is too small for the gate, or can't be
+   * evaluated. A baseline can move an alias, so it is taken only from the model's team, or the one
+   * that runs its gate.
    */
-  void keep(Request request, Evidence evidence) {
-    Actor actor = request.actor();
+  @Nullable Baseline prepare(Actor actor, Evidence evidence) {
     Contest contest = evidence.contest();
     if (!actor.administrator()
         && !actor.team().equals(contest.catalog().model(contest.model()).team())
         && !actor.team().equals(contest.gate().definition().runBy())) {
-      return;
+      return null;
     }
     Observations seen;
     try {
       seen = evidence.onHoldout();
     } catch (Unmeasurable _) {
-      return;
+      return null;
     }
     Plan plan = Plan.compile(contest.catalog(), contest.candidate().spec());
     byte[] file = Futures.await(threads.run(Ticket.current(), () -> encode(seen, plan)));
     files.store(file);
-    var baseline =
-        new Baseline(
-            contest.model(),
-            contest.candidate().version(),
-            evidence.holdout().digest(),
-            Sha256.hex(file));
+    return new Baseline(
+        contest.model(),
+        contest.candidate().version(),
+        evidence.holdout().digest(),
+        Sha256.hex(file));
+  }
+
+  void keep(Request request, Baseline baseline) {
     String detail =
         "monitors compare version %d with the holdout %s"
             .formatted(baseline.version(), baseline.holdout());
-    TimelyChanges.submit(
-        timeline, request, null, new Command.Note("keep_baseline", contest.model(), detail, null));
-    TimelyChanges.submitAsCluster(timeline, request, new Command.KeepBaseline(baseline));
+    Command note = new Command.Note("keep_baseline", baseline.model(), detail, null);
+    TimelyChanges.submitSequel(request.actor(), timeline, request, note);
+    TimelyChanges.submitSequel(
+        Actor.CLUSTER, timeline, request, new Command.KeepBaseline(baseline));
   }
 
   Observations read(Baseline baseline) {

@@ -9,6 +9,7 @@ import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.catalog.monitors.Baseline;
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -30,6 +31,7 @@ import dev.furrow.server.http.Request;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.http.TimelyChanges;
+import dev.furrow.server.http.Unconfirmed;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.training.Labels;
 import dev.furrow.timeline.Timeline;
@@ -64,6 +66,9 @@ public final class GateRoutes implements RouteGroup {
       List<GateResult> results,
       List<String> objections) {}
 
+  private record Measured(
+      List<Contest> contests, Command.RecordGateRun command, @Nullable Baseline baseline) {}
+
   private final Timeline timeline;
   private final Changes changes;
   private final LargeBodies largeBodies;
@@ -72,6 +77,7 @@ public final class GateRoutes implements RouteGroup {
   private final Baselines baselines;
 
   private final RunTurns turns = new RunTurns();
+  private final Unconfirmed<Measured> unconfirmed = new Unconfirmed<>();
 
   public GateRoutes(
       Timeline timeline,
@@ -106,11 +112,14 @@ public final class GateRoutes implements RouteGroup {
   }
 
   private Run run(Request request) throws InterruptedException {
-    return turns.take(request.ticket(), () -> measure(request));
+    return unconfirmed.settle(
+        request,
+        () -> turns.take(request.ticket(), () -> measure(request)),
+        measured -> record(request, measured));
   }
 
   /** It ends, with nothing recorded, if its caller goes while it is being measured. */
-  private Run measure(Request request) {
+  private Measured measure(Request request) {
     List<Contest> contests = contests(request);
     Contest contest = contests.getFirst();
     TableSchema schema = Contest.holdoutSchema(contests);
@@ -119,7 +128,7 @@ public final class GateRoutes implements RouteGroup {
     Evidence.Gathered first = gather(contest, schema, rows, request.ticket());
     // A leader of level 4 binds a key to the findings, and latencies never repeat.
     boolean isOnce = contest.catalog().cluster().level().isAtLeast(Level.V0_5);
-    Command command =
+    Command.RecordGateRun command =
         command(
             contests,
             isOnce ? Sha256.hex(request.body()) : null,
@@ -127,9 +136,19 @@ public final class GateRoutes implements RouteGroup {
                 findings(
                     one,
                     one.equals(contest) ? first : gather(one, schema, rows, request.ticket())));
+    boolean setsBaseline =
+        contest.gate().policy() == null && command.findings().stream().allMatch(Finding::passed);
+    Evidence evidence = new Evidence(first, new Check.Drift(null, null));
+    return new Measured(
+        contests, command, setsBaseline ? baselines.prepare(request.actor(), evidence) : null);
+  }
+
+  private Run record(Request request, Measured measured) {
+    List<Contest> contests = measured.contests();
+    Contest contest = contests.getFirst();
+    String key = measured.command().order() == null ? null : request.idempotencyKey();
     Result.Recorded recorded =
-        TimelyChanges.submit(timeline, request, isOnce ? request.idempotencyKey() : null, command)
-            .as(Result.Recorded.class);
+        TimelyChanges.submit(timeline, request, key, measured.command()).as(Result.Recorded.class);
     if (recorded.results().isEmpty()
         && contests.stream().anyMatch(one -> !one.checks().isEmpty())) {
       throw FurrowException.refused(
@@ -145,8 +164,8 @@ public final class GateRoutes implements RouteGroup {
             && recorded.acceptedAt() <= contest.snapshot()
             && contest.catalog().findBaseline(contest.model(), contest.candidate().version())
                 != null;
-    if (passed && !mayBeOvertaken && contest.gate().policy() == null) {
-      baselines.keep(request, new Evidence(first, new Check.Drift(null, null)));
+    if (passed && !mayBeOvertaken && measured.baseline() instanceof Baseline baseline) {
+      baselines.keep(request, baseline);
     }
     return new Run(
         contest.model(),
@@ -229,7 +248,7 @@ public final class GateRoutes implements RouteGroup {
         .toList();
   }
 
-  private static Command command(
+  private static Command.RecordGateRun command(
       List<Contest> contests, @Nullable String order, Function<Contest, List<Finding>> measure) {
     List<Finding> own = new ArrayList<>();
     List<Command.RecordGateRun.OfPolicy> policies = new ArrayList<>();

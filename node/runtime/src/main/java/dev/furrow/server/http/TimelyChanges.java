@@ -2,23 +2,24 @@ package dev.furrow.server.http;
 
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.access.Actor;
-import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
+import dev.furrow.registry.Validity;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a caller's change out of the registry once the caller may have given it up, since it could
- * then undo what they did next. The leader enforces the deadline, so no pause on the way gets past
- * it.
+ * then undo what they did next. The leader enforces its {@link Validity}, so no pause on the way
+ * gets past it.
  */
 public final class TimelyChanges {
-  private static final String HEADER = "Furrow-Deadline";
+  private static final String DEADLINE = "Furrow-Deadline";
+  private static final String SENT_AT = "Furrow-Sent-At";
 
   /** As long as {@link Timeline#submit} tries. */
   private static final Duration TO_REACH_THE_LEADER = Duration.ofSeconds(10);
@@ -28,18 +29,23 @@ public final class TimelyChanges {
   /** Waits for the result, and throws a refusal. */
   public static Result submit(
       Timeline timeline, Request request, @Nullable String key, Command command) {
-    return submitAs(request.actor(), timeline, request, key, command);
+    return submitAs(request.actor(), timeline, request, key, command, timeIn(request, SENT_AT));
   }
 
-  /** The same for a command that only the cluster may give, on a caller's behalf. */
-  public static Result submitAsCluster(
-      Timeline timeline, Request request, Command.Internal command) {
-    return submitAs(Actor.CLUSTER, timeline, request, null, command);
+  /** The same for what completes a change that the request has made, and so can't be overtaken. */
+  public static Result submitSequel(
+      Actor actor, Timeline timeline, Request request, Command command) {
+    return submitAs(actor, timeline, request, null, command, Times.NEVER);
   }
 
   private static Result submitAs(
-      Actor actor, Timeline timeline, Request request, @Nullable String key, Command command) {
-    long callers = callersDeadline(request);
+      Actor actor,
+      Timeline timeline,
+      Request request,
+      @Nullable String key,
+      Command command,
+      long sentAt) {
+    long callers = timeIn(request, DEADLINE);
     long giveUpAt = System.nanoTime() + TO_REACH_THE_LEADER.toNanos();
     while (true) {
       long now = timeline.now();
@@ -53,10 +59,11 @@ public final class TimelyChanges {
       // Asked second, so that no freeze can come between the answer and the deadline.
       requireWanted(request);
       try {
-        return Futures.await(timeline.submit(actor, key, command, Math.min(callers, own))).result();
+        Validity validity = new Validity(sentAt, Math.min(callers, own));
+        return Futures.await(timeline.submit(actor, key, command, validity)).result();
       } catch (FurrowException e) {
         // This node's own deadline passes early if the cluster's time has leapt.
-        if (e.code() != ErrorCode.EXPIRED || callers <= own) {
+        if (!Result.Refused.of(e).equals(Result.Refused.TOO_LATE) || callers <= own) {
           throw e;
         }
       }
@@ -76,11 +83,11 @@ public final class TimelyChanges {
   }
 
   /** {@link Times#NEVER} if the request names none. */
-  private static long callersDeadline(Request request) {
+  private static long timeIn(Request request, String header) {
     try {
-      return request.header(HEADER) instanceof String given ? Times.parse(given) : Times.NEVER;
+      return request.header(header) instanceof String given ? Times.parse(given) : Times.NEVER;
     } catch (FurrowException e) {
-      throw FurrowException.badInput(HEADER + ": " + e.getMessage());
+      throw FurrowException.badInput(header + ": " + e.getMessage());
     }
   }
 }
