@@ -7,6 +7,7 @@ import { api, apply, daysAgo, MARKUP } from "./lending.js";
 
 const { FURROW_URL, FURROW_TOKEN } = process.env;
 const BORROWERS = 3_000;
+const drift = ["", "", "Baseline", "Stable", "Stable", "Stable", "Large", "Large"];
 
 /** @type {ReturnType<typeof startCluster>} */
 let cluster;
@@ -73,16 +74,17 @@ async function travelTo(ago) {
 }
 
 test("a feature's page shows the day on which its values moved", async ({ page }) => {
-  const drift = ["", "", "Baseline", "Stable", "Stable", "Stable", "Large", "Large"];
   await open(page, "features/people@v1:income");
   await expect(column(page, 3)).toHaveText(["", "", "200", "200", "200", "200", "400", "400"]);
   await expect(column(page, 7)).toHaveText(drift);
+  await expect(column(page, 6).nth(2)).toHaveText("0");
   await expect(column(page, 2).first()).toHaveText("No entity had a row");
   await expect(column(page, 2).last()).toHaveText(/^1,0\d\d$/);
 
   await visit(page, "features/people@v1:region");
   await expect(week(page).getByRole("figure").first()).toContainText(MARKUP);
   await expect(column(page, 7)).toHaveText(drift);
+  await expect(column(page, 6).nth(2)).toHaveText("0");
   await expect(column(page, 4).nth(2)).toHaveText(/^(4[5-9]|5[0-4])/);
   await expect(column(page, 4).last()).toHaveText("0%");
 
@@ -94,9 +96,7 @@ test("a feature's page shows the day on which its values moved", async ({ page }
 
 test("a feature that is mostly zero drifts when the rest moves", async ({ page }) => {
   await open(page, "features/people@v1:fees");
-  await expect(column(page, 7)).toHaveCount(8);
-  test.fail(true, "every decile is 0, so all other values share a bin");
-  expect(await column(page, 7).last().textContent()).not.toBe("Stable");
+  await expect(column(page, 7)).toHaveText(drift);
 });
 
 test("a distribution is for the feature's readers, and is a disclosure", async ({ page }) => {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 /** A partition of values by the deciles of a reference sample, with a last bin for nulls (NaN). */
 final class Bins {
   private static final int QUANTILES = 10;
+  private static final double SMALL_REST = 0.2;
 
   /** Stands in for the share of an empty bin, whose logarithm would be infinite. */
   private static final double LEAST_SHARE = 1e-4;
@@ -16,9 +17,12 @@ final class Bins {
   /** Ascending. Bin i holds the values up to edge i, and the next bin those above them all. */
   private final double[] edges;
 
+  /** For drift. Deciles say little of what lies beside a value that nearly all rows have. */
   Bins(double[] reference) {
-    double[] sorted =
-        Arrays.stream(reference).filter(value -> !Double.isNaN(value)).sorted().toArray();
+    this(sorted(reference), /* splitsRest= */ true);
+  }
+
+  private Bins(double[] sorted, boolean splitsRest) {
     DoubleStream.Builder found = DoubleStream.builder();
     double previous = Double.NaN;
     for (int step = 1; step < QUANTILES && sorted.length > 0; step++) {
@@ -31,7 +35,34 @@ final class Bins {
       found.add(edge);
       previous = edge;
     }
+    if (splitsRest && sorted.length > 0) {
+      double usual = sorted[sorted.length / 2];
+      double[] below = Arrays.stream(sorted).filter(value -> value < usual).toArray();
+      double[] above = Arrays.stream(sorted).filter(value -> value > usual).toArray();
+      if (below.length + above.length <= SMALL_REST * sorted.length) {
+        addHalves(below, found);
+        addHalves(above, found);
+      }
+    }
     edges = found.build().sorted().distinct().toArray();
+  }
+
+  static Bins ofDeciles(double[] reference) {
+    return new Bins(sorted(reference), /* splitsRest= */ false);
+  }
+
+  private static double[] sorted(double[] values) {
+    return Arrays.stream(values).filter(value -> !Double.isNaN(value)).sorted().toArray();
+  }
+
+  /** No finer, since a small sample would then leave bins empty by chance. */
+  private static void addHalves(double[] sorted, DoubleStream.Builder edges) {
+    if (sorted.length > 0) {
+      edges
+          .add(Math.nextDown(sorted[0]))
+          .add(sorted[(sorted.length - 1) / 2])
+          .add(sorted[sorted.length - 1]);
+    }
   }
 
   /** The population stability index. */

@@ -87,7 +87,7 @@ final class QualityCheck {
   }
 
   private static Chart.Series calibration(String name, LabelledScores rows) {
-    Bins deciles = new Bins(rows.scores());
+    Bins deciles = Bins.ofDeciles(rows.scores());
     int[] bins = Arrays.stream(rows.scores()).mapToInt(deciles::binOf).toArray();
     List<LabelledScores> parts =
         Arrays.stream(bins)

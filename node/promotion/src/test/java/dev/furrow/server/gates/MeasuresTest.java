@@ -230,4 +230,22 @@ class MeasuresTest {
         .mapToDouble(text -> Observations.code(text.toString().getBytes(UTF_8)))
         .toArray();
   }
+
+  @Test
+  void aFeatureThatIsMostlyZeroDriftsWhenTheRestMovesAndNotByChance() {
+    Random random = new Random(1);
+    for (double rest : new double[] {0.03, 0.05, 0.11}) {
+      for (int sign : new int[] {1, -1}) {
+        double[] reference = mostlyZero(random, rest, sign);
+        Bins bins = new Bins(reference);
+        assertThat(bins.psi(reference, mostlyZero(random, rest, sign))).isLessThan(0.03);
+        assertThat(bins.psi(reference, mostlyZero(random, rest, sign * 1e3))).isGreaterThan(0.25);
+        assertThat(bins.psi(reference, mostlyZero(random, rest, sign * 1e-3))).isGreaterThan(0.25);
+      }
+    }
+  }
+
+  private static double[] mostlyZero(Random random, double rest, double scale) {
+    return random.doubles(5_000).map(draw -> draw < rest ? scale * (1 + draw / rest) : 0).toArray();
+  }
 }
