@@ -493,6 +493,7 @@ paths:
                 team: {type: string}
                 roles: {type: array, items: {$ref: '#/components/schemas/Role'}}
                 expires: {$ref: '#/components/schemas/Duration', description: 'How long it works. Default: until it is revoked.'}
+                holder: {type: string, description: 'Who has it: oidc:SUB, or any name. With single sign-on, model_owner and approver need one.'}
       responses:
         '200':
           description: The secret, which is shown only here.
@@ -529,6 +530,7 @@ paths:
                         created_at: {$ref: '#/components/schemas/Time'}
                         revoked_at: {$ref: '#/components/schemas/TimeOrNull'}
                         expires_at: {$ref: '#/components/schemas/TimeOrNull'}
+                        holder: {type: string}
   /v1/tokens/{name}/revoke:
     post:
       operationId: revokeToken

@@ -691,6 +691,11 @@ public final class Catalog {
 
   /** Null while single sign-on is off. */
   public @Nullable SignOn signOn() {
+    return signOn == null || signOn.definition().groups().isEmpty() ? null : signOn;
+  }
+
+  /** The same, even if it has been turned off since. */
+  public @Nullable SignOn lastSignOn() {
     return signOn;
   }
 

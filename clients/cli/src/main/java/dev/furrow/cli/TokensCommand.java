@@ -49,12 +49,20 @@ final class TokensCommand extends Subcommand implements Runnable {
               names = "--expires",
               paramLabel = "DURATION",
               description = "How long it works, such as 90d. Default: until it is revoked.")
-          @Nullable Duration expires) {
+          @Nullable Duration expires,
+      @Option(
+              names = "--holder",
+              paramLabel = "WHO",
+              description =
+                  "Who has it: oidc:SUB, or any name. A holder can't approve their own version.")
+          @Nullable String holder) {
     JsonNode answer =
         client()
             .post(
                 "/v1/tokens",
-                object("name", name, "team", team, "roles", roles, "expires", expires));
+                object(
+                    "name", name, "team", team, "roles", roles, "expires", expires, "holder",
+                    holder));
     output().result(answer, answer.path("token").asString());
   }
 

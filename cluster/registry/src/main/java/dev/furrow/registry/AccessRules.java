@@ -10,6 +10,7 @@ import dev.furrow.catalog.access.Token;
 import dev.furrow.core.Durations;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import java.time.Duration;
 import java.util.Collection;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Who may give a command at all, and the life of tokens. */
 final class AccessRules {
   private static final Duration LONGEST_LIFE = Duration.ofDays(3_650);
+  private static final int LONGEST_HOLDER = 1_000;
 
   private AccessRules() {}
 
@@ -58,22 +60,48 @@ final class AccessRules {
       throw FurrowException.badInput(
           "a token needs at least one of the roles " + keys(List.of(Role.values())));
     }
-    Actor holder =
+    Actor actor =
         new Actor(
             Names.require(command.name()),
             Names.require(command.team()),
             Set.copyOf(command.roles()));
-    if (deliberation.catalog.findToken(holder.name()) != null) {
+    if (deliberation.catalog.findToken(actor.name()) != null) {
       throw FurrowException.refused(
           "the token name %s is taken; names are never reused, so that the audit log stays unambiguous"
-              .formatted(holder.name()));
+              .formatted(actor.name()));
     }
     if (deliberation.catalog.tokens().stream()
         .anyMatch(token -> token.hash().equals(command.hash()))) {
       throw FurrowException.refused("another token has the same secret");
     }
-    issue(deliberation, holder, command.hash(), expiry(deliberation, command.expires()));
+    requireHolder(deliberation, command);
+    issue(
+        deliberation,
+        actor,
+        command.hash(),
+        expiry(deliberation, command.expires()),
+        command.holder());
     return deliberation.done();
+  }
+
+  /** Or whoever signs on could approve what they had registered with their token. */
+  private static void requireHolder(Deliberation deliberation, Command.CreateToken command) {
+    if (command.holder() instanceof String holder) {
+      if (!deliberation.since(Level.V0_5)) {
+        throw FurrowException.refused(
+            "a holder can't be set during an upgrade; run `furrow upgrade finish` first");
+      }
+      Deliberation.requireAtMost(LONGEST_HOLDER, holder, "a holder");
+      if (!holder.contains(Identity.PREFIX)) {
+        Names.require(holder);
+      }
+    } else if (deliberation.since(Level.V0_5)
+        && deliberation.catalog.signOn() != null
+        && (command.roles().contains(Role.MODEL_OWNER)
+            || command.roles().contains(Role.APPROVER))) {
+      throw FurrowException.badInput(
+          "with single sign-on, a token that can register or approve models needs a holder, so that nobody approves their own version; give --holder oidc:SUB, as `furrow tokens whoami` shows it to that person, or a service's name");
+    }
   }
 
   private static long expiry(Deliberation deliberation, @Nullable Duration life) {
@@ -88,20 +116,32 @@ final class AccessRules {
     return deliberation.time + Times.of(life);
   }
 
-  static void issue(Deliberation deliberation, Actor holder, String hash) {
-    issue(deliberation, holder, hash, Times.NEVER);
+  static void issue(Deliberation deliberation, Actor actor, String hash) {
+    issue(deliberation, actor, hash, Times.NEVER, null);
   }
 
-  private static void issue(Deliberation deliberation, Actor holder, String hash, long expiresAt) {
+  private static void issue(
+      Deliberation deliberation,
+      Actor actor,
+      String hash,
+      long expiresAt,
+      @Nullable String holder) {
     Token token =
         new Token(
-            holder, hash, deliberation.actor.name(), deliberation.time, Times.NEVER, expiresAt);
+            actor,
+            hash,
+            deliberation.actor.name(),
+            deliberation.time,
+            Times.NEVER,
+            expiresAt,
+            holder);
     deliberation.change(new Change.PutToken(token));
     String until = token.expires() ? ", until " + Times.format(expiresAt) : "";
+    String heldBy = holder == null ? "" : ", held by " + holder;
     deliberation.audit(
         "create_token",
-        holder.name(),
-        "team %s, roles %s%s".formatted(holder.team(), keys(holder.roles()), until),
+        actor.name(),
+        "team %s, roles %s%s%s".formatted(actor.team(), keys(actor.roles()), until, heldBy),
         null);
   }
 

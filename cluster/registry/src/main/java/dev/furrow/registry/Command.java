@@ -715,10 +715,15 @@ public sealed interface Command {
 
   /** The caller makes the secret, and only its {@link Token#hashOf hash} gets here. */
   record CreateToken(
-      String name, String team, List<Role> roles, String hash, @Nullable Duration expires)
+      String name,
+      String team,
+      List<Role> roles,
+      String hash,
+      @Nullable Duration expires,
+      @Nullable String holder)
       implements Command {
     public CreateToken(String name, String team, List<Role> roles, String hash) {
-      this(name, team, roles, hash, null);
+      this(name, team, roles, hash, null, null);
     }
   }
 

@@ -3,6 +3,8 @@ package dev.furrow.registry;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Holders;
+import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.gates.Gate;
@@ -159,6 +161,12 @@ final class GateRules {
     return new Result.Recorded(deliberation.time, results);
   }
 
+  private static boolean isActor(Deliberation deliberation, String name) {
+    return deliberation.since(Level.V0_5)
+        ? Holders.mayBeSame(deliberation.catalog, name, deliberation.actor.name())
+        : Identity.areSame(name, deliberation.actor.name());
+  }
+
   private static @Nullable FurrowException refusalToRecord(
       Deliberation deliberation, Model model, ModelVersion version, Check named) {
     Actor actor = deliberation.actor;
@@ -175,7 +183,8 @@ final class GateRules {
     // An administrator could drop a plain check from the gate anyway; a named team's is a review.
     boolean author =
         deliberation.since(Level.V0_2_LATE)
-            ? new GateHistory(model).isAuthor(actor.name(), version.version())
+            ? new GateHistory(model)
+                .hasAuthor(version.version(), name -> isActor(deliberation, name))
             : actor.name().equals(version.author());
     if (author && (check.by() != null || !actor.administrator())) {
       return actor.forbidden(

@@ -179,8 +179,8 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
             .reduce(
                 restored, (one, other) -> signOnChange(other) > signOnChange(one) ? other : one);
     SignOn kept =
-        newest.signOn() instanceof SignOn newer
-            ? new SignOn(newer.definition(), old.appliedAt())
+        newest.lastSignOn() instanceof SignOn newer
+            ? new SignOn(newer.definition(), old.appliedAt(), newer.firstIssuer())
             : null;
     long changedAt = signOnChange(newest) == Times.NEVER ? time + 1 : signOnChange(newest);
     return old.equals(kept)

@@ -9,10 +9,12 @@ import dev.furrow.core.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the {@code oidc} block, which replaces the one in force. */
 final class SignOnRules {
-  private static final SignOn OFF = new SignOn(new SignOnDefinition("", "", Map.of()), Times.NEVER);
+  private static final SignOn OFF =
+      new SignOn(new SignOnDefinition("", "", Map.of()), Times.NEVER, null);
 
   private SignOnRules() {}
 
@@ -20,7 +22,7 @@ final class SignOnRules {
     Deliberation deliberation = plan.deliberation;
     SignOn before = deliberation.catalog.signOn() instanceof SignOn inForce ? inForce : OFF;
     boolean turnsOff = declared.groups().isEmpty();
-    // The catalog keeps nothing of a block without groups.
+    // Blocks without groups are all alike.
     boolean isSame = before.definition().equals(turnsOff ? OFF.definition() : declared);
     boolean vouches =
         !turnsOff
@@ -36,13 +38,21 @@ final class SignOnRules {
           "it can't be set during an upgrade; run `furrow upgrade finish` first");
       return;
     }
-    deliberation.change(
-        new Change.PutSignOn(turnsOff ? null : new SignOn(declared, deliberation.time)));
+    deliberation.change(new Change.PutSignOn(next(deliberation, declared)));
     plan.record(
         SignOnDefinition.SUBJECT,
         isSame
             ? List.of("in force again after the restore")
             : edits(before.definition(), declared));
+  }
+
+  /** One that is turned off is kept, since it says whose people the stored names are. */
+  private static @Nullable SignOn next(Deliberation deliberation, SignOnDefinition declared) {
+    if (deliberation.since(Level.V0_5)
+        && deliberation.catalog.lastSignOn() instanceof SignOn last) {
+      return last.followedBy(declared, deliberation.time);
+    }
+    return declared.groups().isEmpty() ? null : new SignOn(declared, deliberation.time, null);
   }
 
   private static List<String> edits(SignOnDefinition before, SignOnDefinition after) {

@@ -126,7 +126,7 @@ class AccessTest {
   @Test
   void aTokenStopsWorkingWhenItExpires() {
     List<Role> roles = List.of(Role.ADMINISTRATOR);
-    cluster.run(new Command.CreateToken("temp", "ops", roles, "hash", Duration.ofSeconds(2)));
+    cluster.run(new Command.CreateToken("temp", "ops", roles, "hash", Duration.ofSeconds(2), null));
     long end = cluster.now() + 2 * Times.SECOND;
     Actor temp = new Actor("temp", "ops", Set.copyOf(roles));
     assertThat(cluster.catalog().authenticate("hash", end - 1)).isEqualTo(temp);
@@ -142,6 +142,6 @@ class AccessTest {
     cluster.refused(
         ErrorCode.BAD_INPUT,
         Harness.ADMIN,
-        new Command.CreateToken("none", "ops", roles, "other", Duration.ZERO));
+        new Command.CreateToken("none", "ops", roles, "other", Duration.ZERO, null));
   }
 }

@@ -15,7 +15,7 @@ import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.SignOn;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -116,7 +116,6 @@ class SignOnTest {
   }
 
   @Test
-  @KnownBug(failsWith = "her approval of her own version")
   void anAuthorWithATokenIsStillTheAuthorOnceSignedOn() {
     cluster.apply(gate("recorded: [review]"));
     cluster.run(cluster.token("ann", "cards", Role.MODEL_OWNER), REGISTER);
@@ -128,7 +127,6 @@ class SignOnTest {
   }
 
   @Test
-  @KnownBug(failsWith = "two people are taken for one")
   void oneSubjectOfTwoIssuersIsTwoPeople() {
     Actor ann = signOn("ann", cluster.catalog());
     cluster.apply(OIDC.replace("login", "other"));
@@ -145,6 +143,51 @@ class SignOnTest {
     assertThat(Identity.areSame(ann.name(), bo.name()))
         .as("two people are taken for one")
         .isFalse();
+  }
+
+  @Test
+  void aTokensHolderIsTheAuthorUnderAnyNameOrToken() {
+    cluster.apply(gate("recorded: [review]"));
+    assertThat(cluster.refused(ErrorCode.BAD_INPUT, ADMIN, creating("laptop", null)).message())
+        .contains("--holder");
+    cluster.run(heldBy("oidc:4711", "laptop"), REGISTER);
+
+    for (Actor author :
+        List.of(signOn("zed", cluster.catalog()), heldBy("ann oidc:4711", "desk"))) {
+      cluster.refused(ErrorCode.FORBIDDEN, author, Harness.passing(1, "review"));
+    }
+    cluster.run(heldBy("oidc:12", "colleague"), Harness.passing(1, "review"));
+  }
+
+  private static Command creating(String token, String holder) {
+    return new Command.CreateToken(
+        token, "cards", List.of(Role.MODEL_OWNER, Role.APPROVER), token, null, holder);
+  }
+
+  private Actor heldBy(String holder, String token) {
+    cluster.run(creating(token, holder));
+    return cluster.catalog().findToken(token).actor();
+  }
+
+  @Test
+  void eachIssuersPeopleKeepTheirNamesWhileItIsOff() {
+    List<String> names = new ArrayList<>();
+    for (String host : List.of("other", "login", "other")) {
+      cluster.apply(OFF);
+      assertThat(Catalog.decode(cluster.catalog().encode()).signOn()).isNull();
+      cluster.apply(OIDC.replace("login", host));
+      var identity =
+          new Identity(
+              "https://" + host + ".example.com",
+              List.of("furrow"),
+              "4711",
+              null,
+              List.of("modellers"),
+              EXPIRY);
+      names.add(SignOn.actorOf(identity, cluster.catalog(), cluster.now()).name());
+    }
+    String ofOther = "oidc:https://other.example.com#4711";
+    assertThat(names).containsExactly(ofOther, "oidc:4711", ofOther);
   }
 
   @Test

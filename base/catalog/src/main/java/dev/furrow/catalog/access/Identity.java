@@ -31,6 +31,11 @@ public record Identity(
     return (username == null ? "" : username + " ") + PREFIX + subject;
   }
 
+  /** For example {@code ann@example.com oidc:https://login.example.com#4711}. */
+  String nameWithIssuer() {
+    return (username == null ? "" : username + " ") + PREFIX + issuer + "#" + subject;
+  }
+
   /** The part of any actor's name that stays when a person changes their username. */
   public static String lastingPart(String name) {
     return name.substring(Math.max(0, name.indexOf(PREFIX)));

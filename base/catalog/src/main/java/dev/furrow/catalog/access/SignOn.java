@@ -9,9 +9,21 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** Single sign-on, as an administrator last applied it. */
-public record SignOn(SignOnDefinition definition, @Micros long appliedAt) {
+/**
+ * Single sign-on, as an administrator last applied it.
+ *
+ * @param firstIssuer the one whose people are named by their subject alone; absent if that is the
+ *     definition's
+ */
+public record SignOn(
+    SignOnDefinition definition, @Micros long appliedAt, @Nullable String firstIssuer) {
+  public SignOn followedBy(SignOnDefinition next, long time) {
+    String first = firstIssuer == null ? definition.issuer() : firstIssuer;
+    return new SignOn(next, time, first.equals(next.issuer()) ? null : first);
+  }
+
   /**
    * The rights that an identity has at a time. A node asks for each request, and the registry again
    * for each change. Throws UNAUTHENTICATED or FORBIDDEN.
@@ -59,6 +71,10 @@ public record SignOn(SignOnDefinition definition, @Micros long appliedAt) {
                   .formatted(String.join(" and ", teams));
       throw new FurrowException(ErrorCode.FORBIDDEN, identity.name() + why);
     }
-    return new Actor(identity.name(), teams.first(), roles, identity);
+    return new Actor(
+        firstIssuer == null ? identity.name() : identity.nameWithIssuer(),
+        teams.first(),
+        roles,
+        identity);
   }
 }

@@ -6,11 +6,13 @@ import dev.furrow.core.Times;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bearer token. Only a hash of its secret is kept, and its name is never used again.
  *
  * @param hash see {@link #hashOf}
+ * @param holder the person or service that has it, if an administrator has said so
  */
 public record Token(
     Actor actor,
@@ -18,7 +20,8 @@ public record Token(
     String createdBy,
     @Micros long createdAt,
     @Micros long revokedAt,
-    @Micros long expiresAt) {
+    @Micros long expiresAt,
+    @Nullable String holder) {
   /** The name and team of the administrator that a cluster starts with. */
   public static final String FIRST_ADMINISTRATOR = "admin";
 
@@ -58,6 +61,6 @@ public record Token(
   }
 
   public Token revoked(long time) {
-    return new Token(actor, hash, createdBy, createdAt, time, expiresAt);
+    return new Token(actor, hash, createdBy, createdAt, time, expiresAt, holder);
   }
 }

@@ -1,12 +1,12 @@
 package dev.furrow.catalog.gates;
 
-import dev.furrow.catalog.access.Identity;
 import dev.furrow.catalog.models.AliasMove;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -32,9 +32,8 @@ public record GateHistory(Model model) {
         .toList();
   }
 
-  public boolean isAuthor(String token, int version) {
-    return twinsOf(version).stream()
-        .anyMatch(twin -> Identity.areSame(model.version(twin).author(), token));
+  public boolean hasAuthor(int version, Predicate<String> matches) {
+    return twinsOf(version).stream().anyMatch(twin -> matches.test(model.version(twin).author()));
   }
 
   /** The version is among them. */

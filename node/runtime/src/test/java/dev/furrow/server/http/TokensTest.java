@@ -43,7 +43,8 @@ class TokensTest {
   void aTokenThatComesWithThatProofIsNotCalledWrong() {
     CompletableFuture<ErrorCode> refusal = refusal(400);
     Token token =
-        new Token(new Actor("new", "cards", Set.of()), HASH, "admin", 0, Times.NEVER, Times.NEVER);
+        new Token(
+            new Actor("new", "cards", Set.of()), HASH, "admin", 0, Times.NEVER, Times.NEVER, null);
     catalog = catalog.with(List.of(new Change.PutToken(token)));
     nextProof.complete(0L);
 

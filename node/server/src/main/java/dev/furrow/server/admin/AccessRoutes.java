@@ -34,7 +34,8 @@ public final class AccessRoutes implements RouteGroup {
       @Nullable String name,
       @Nullable String team,
       @Nullable List<Role> roles,
-      @Nullable Duration expires) {}
+      @Nullable Duration expires,
+      @Nullable String holder) {}
 
   private record Issued(String name, String token) {}
 
@@ -45,7 +46,8 @@ public final class AccessRoutes implements RouteGroup {
       String createdBy,
       @Micros long createdAt,
       @Micros long revokedAt,
-      @Micros long expiresAt) {}
+      @Micros long expiresAt,
+      @Nullable String holder) {}
 
   private final LocalNode self;
   private final Timeline timeline;
@@ -97,7 +99,12 @@ public final class AccessRoutes implements RouteGroup {
     changes.submit(
         request,
         new Command.CreateToken(
-            name, required(body.team(), "team"), roles, Token.hashOf(secret), body.expires()),
+            name,
+            required(body.team(), "team"),
+            roles,
+            Token.hashOf(secret),
+            body.expires(),
+            body.holder()),
         Result.Done.class);
     return new Issued(name, secret);
   }
@@ -116,7 +123,8 @@ public final class AccessRoutes implements RouteGroup {
         token.createdBy(),
         token.createdAt(),
         token.revokedAt(),
-        token.expiresAt());
+        token.expiresAt(),
+        token.holder());
   }
 
   private Map<String, List<AuditEntry>> audit(Request request) {
