@@ -1,5 +1,9 @@
+import subprocess
+import sys
 import threading
+import time
 from collections.abc import Iterator
+from datetime import datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import httpx
@@ -90,9 +94,6 @@ def test_a_move_can_name_the_last_one_that_its_caller_saw(client: furrow.Client)
     assert client.rollback("watched", unmoved_since=second.accepted_at).version == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Its deadline is an hour off, and is not waited out"
-)
 def test_a_gate_run_that_failed_is_not_recorded_later(
     client: furrow.Client, node: Node, hoarder: Hoarder
 ) -> None:
@@ -104,4 +105,35 @@ def test_a_gate_run_that_failed_is_not_recorded_later(
     ):
         distant.run_gate("measured", 1)
 
-    assert hoarder.node.send(hoarder.kept[0]).status_code != 200
+    assert hoarder.node.send(hoarder.kept[0]).status_code == 408
+
+
+def test_a_killed_clients_change_gives_way_to_a_later_one(
+    client: furrow.Client, node: Node, hoarder: Hoarder
+) -> None:
+    approve_two_versions(client, "orphaned")
+    program = "import furrow, sys; furrow.Client(*sys.argv[1:]).promote('orphaned', 1)"
+    proxy = f"http://127.0.0.1:{hoarder.server_port}"
+    with subprocess.Popen([sys.executable, "-c", program, proxy, node.token]) as doomed:
+        while not hoarder.kept and doomed.poll() is None:
+            time.sleep(0.05)
+        doomed.kill()
+    client.promote("orphaned", 2)
+
+    assert hoarder.node.send(hoarder.kept[0]).status_code == 408
+
+
+def test_a_gate_run_that_outlasts_its_deadline_is_confirmed_and_not_repeated(
+    client: furrow.Client, node: Node
+) -> None:
+    approve_two_versions(client, "lengthy")
+    client.apply({"gates": [{"model": "lengthy", "team": "risk", "checks": {"shadow": {}}}]})
+    run = f"{node.url}/v1/models/lengthy/versions/1/gate-runs"
+    headers = {"Authorization": f"Bearer {node.token}", "Idempotency-Key": "lengthy"}
+    passed = {"Furrow-Deadline": client.get("/v1/time")["time"]}
+
+    assert httpx.post(run, json={}, headers=headers | passed, timeout=60).status_code == 408
+    between = client.get("/v1/time")["time"]
+    approve_two_versions(client, "meanwhile")
+    snapshot = httpx.post(run, json={}, headers=headers, timeout=60).json()["snapshot"]
+    assert datetime.fromisoformat(snapshot) <= datetime.fromisoformat(between)

@@ -35,7 +35,6 @@ _WRITE_SECONDS = 2.0
 _WRITE_SECONDS_PER_MIB = 2.0
 _WRITE_STRETCHES = (1, 1, 2, 4, 8, 16)
 _CHANGE_SECONDS = 15.0
-_CHANGE_STRETCHES = (1, 2, 4)
 _USUAL_WAIT = 60.0
 _WRITES_ROWS = re.compile("/v1/(sources|views|loads)/[^/]+/(events|rows)|/push|/write-to-online-store")
 # The posts that the registry has no part in. Some must work while it is away.
@@ -136,30 +135,41 @@ class Connection:
         """Changes the registry so that no attempt can take effect once this has ended.
 
         The registry's verdict binds every attempt, since they share a key. Without one, the deadline
-        of an unanswered attempt is waited out.
+        of an unanswered attempt is waited out. So deadlines are near even for long work, such as a
+        gate's run: its node keeps what it found, and the next attempt confirms the change.
         """
         key = {"Idempotency-Key": str(uuid.uuid4())}
-        usual = _CHANGE_SECONDS + _WRITE_SECONDS_PER_MIB * len(content) / 2**20
+        seconds = min(wait, _CHANGE_SECONDS + _WRITE_SECONDS_PER_MIB * len(content) / 2**20)
+        give_up_at = time.monotonic() + 2 * wait
         failures: list[FurrowError] = []
-        for stretch in _CHANGE_STRETCHES:
-            # A call that is given longer, such as a gate's run, may need all of it.
-            seconds = wait if wait > _USUAL_WAIT else min(wait, stretch * usual)
-            deadline = self._time_in(seconds, retry_for)
-            passes_at = time.monotonic() + seconds
-            headers = key | {"Furrow-Deadline": deadline.isoformat()}
-            try:
-                return self._attempts(
-                    "POST", target, content, headers, failures, wait=wait, retry_for=retry_for
-                )
-            except BaseException as error:
-                code = error.code if isinstance(error, FurrowError) else None
-                if code == "expired":
-                    continue
-                in_doubt = code is None or any(failure.code == "outcome_unknown" for failure in failures)
-                if in_doubt and code != "refused" and seconds <= _USUAL_WAIT:
-                    self._wait_out(deadline, passes_at)
-                raise
-        raise _most_telling(failures)
+        unanswered: tuple[datetime, float] | None = None
+        has_run_out = False
+        try:
+            while time.monotonic() < give_up_at:
+                sent_at, slowdown = self._clock(retry_for)
+                deadline = sent_at + timedelta(seconds=seconds / slowdown)
+                began, earlier = time.monotonic(), len(failures)
+                times = {"Furrow-Sent-At": sent_at.isoformat(), "Furrow-Deadline": deadline.isoformat()}
+                before, unanswered = unanswered, (deadline, began + seconds)
+                try:
+                    return self._attempts(
+                        "POST", target, content, key | times, failures, wait=wait, retry_for=retry_for
+                    )
+                except FurrowError as error:
+                    if all(failure.code != "outcome_unknown" for failure in failures[earlier:]):
+                        unanswered = before
+                    if error.code != "expired":
+                        raise
+                took = time.monotonic() - began
+                # To run out again was no mere confirmation, as when a balancer chose the node.
+                if took > seconds / 2:
+                    seconds = min(wait, 2 * max(took, seconds)) if has_run_out else seconds
+                    has_run_out = True
+            raise _most_telling(failures)
+        except BaseException as error:
+            if unanswered and not (isinstance(error, FurrowError) and error.code == "refused"):
+                self._wait_out(*unanswered)
+            raise
 
     def look_up(self, target: str, body: Json, *, wait: float) -> Json:
         """A score, whose caller would rather hear a refusal than wait."""
@@ -208,7 +218,9 @@ class Connection:
         earlier = len(failures)
         try:
             try:
-                receipt: Json = self._attempts("POST", target, content, headers, failures, in_doubt=retry).json()
+                receipt: Json = self._attempts(
+                    "POST", target, content, headers, failures, in_doubt=retry
+                ).json()
                 return receipt
             finally:
                 if any(failure.code == "outcome_unknown" for failure in failures[earlier:]):

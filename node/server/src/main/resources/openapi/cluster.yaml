@@ -124,6 +124,7 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         required: true
         content:
@@ -165,6 +166,7 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         required: true
         content:
@@ -220,6 +222,7 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         required: true
         content:
@@ -242,6 +245,7 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         content:
           application/json:
@@ -279,6 +283,7 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         required: true
         content:
@@ -302,6 +307,7 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       responses:
         '200':
           description: The cluster is at that level.
@@ -324,6 +330,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         content:
           application/json:
@@ -345,6 +352,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       responses:
         '200':
           description: The change is committed.
@@ -480,7 +488,7 @@ paths:
       tags: [Access]
       summary: Create a token
       security: [{token: [administrator]}]
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}, {$ref: '#/components/parameters/SentAt'}]
       requestBody:
         required: true
         content:
@@ -541,6 +549,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         content:
           application/json:

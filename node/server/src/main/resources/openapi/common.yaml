@@ -94,6 +94,11 @@ components:
       in: header
       description: Milliseconds after which the answer is no longer wanted. Every call that only reads takes it.
       schema: {type: integer, minimum: 0}
+    SentAt:
+      name: Furrow-Sent-At
+      in: header
+      description: The cluster's time before this attempt. A change gets 408 if what it changes has changed since.
+      schema: {$ref: '#/components/schemas/Time'}
     Deadline:
       name: Furrow-Deadline
       in: header

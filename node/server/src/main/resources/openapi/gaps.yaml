@@ -24,6 +24,7 @@ paths:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody: {$ref: '#/components/requestBodies/GapReason'}
       responses:
         '200':
@@ -39,6 +40,7 @@ paths:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody: {$ref: '#/components/requestBodies/GapReason'}
       responses:
         '200':
@@ -54,6 +56,7 @@ paths:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody: {$ref: '#/components/requestBodies/GapReason'}
       responses:
         '200':

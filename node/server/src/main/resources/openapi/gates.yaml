@@ -31,6 +31,7 @@ paths:
         - {name: version, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         content:
           application/json:
@@ -85,6 +86,7 @@ paths:
         - {name: version, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         required: true
         content:

@@ -161,7 +161,7 @@ paths:
       tags: [Ingest]
       summary: Begin a load, import or patch
       security: [{token: [writer]}]
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}, {$ref: '#/components/parameters/SentAt'}]
       requestBody:
         required: true
         content:
@@ -230,6 +230,7 @@ paths:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         content:
           application/json:
@@ -274,6 +275,7 @@ paths:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       responses:
         '200':
           description: The change is committed.
@@ -293,6 +295,7 @@ paths:
         - {name: id, in: path, required: true, schema: {type: integer}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         content:
           application/json:

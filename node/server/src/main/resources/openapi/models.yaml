@@ -5,7 +5,7 @@ paths:
       tags: [Models]
       summary: Register a model's next version
       security: [{token: [model_owner]}]
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}, {$ref: '#/components/parameters/SentAt'}]
       requestBody:
         required: true
         content:
@@ -224,6 +224,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         required: true
         content:
@@ -256,6 +257,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         content:
           application/json:
@@ -283,6 +285,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         required: true
         content:
@@ -310,6 +313,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/IdempotencyKey'}
         - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
       requestBody:
         required: true
         content:

@@ -224,7 +224,7 @@ paths:
       tags: [Serving]
       summary: Audit a score set, and pin its version and times
       security: [{token: [scorer]}]
-      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}]
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/Deadline'}, {$ref: '#/components/parameters/SentAt'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/ScoreSet'}}}

@@ -48,6 +48,8 @@ final class Session implements AutoCloseable {
               ClientConfig.fromEnvironment(settings)
                   .withHedgeAfter(Duration.ofSeconds(1))
                   .withLookupTimeout(Duration.ofSeconds(20)));
+      // Ctrl-C leaves an attempt on its way too.
+      Runtime.getRuntime().addShutdownHook(new Thread(client::closeAndWaitOutChanges));
     }
     return client;
   }

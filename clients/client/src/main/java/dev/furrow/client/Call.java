@@ -107,6 +107,16 @@ final class Call {
     giveUp();
   }
 
+  /** From any thread. */
+  void cancelSoon() {
+    loop.thread.execute(
+        () -> {
+          if (!result.isDone()) {
+            cancel();
+          }
+        });
+  }
+
   /** Once the call has ended: whether a node may have an attempt that it has not settled. */
   boolean leftInDoubt() {
     return maybeStored;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,6 +36,8 @@ final class Dispatcher implements AutoCloseable {
   private final List<Loop> loops = new ArrayList<>();
   private final AtomicLong nextRefresh = new AtomicLong(System.nanoTime());
   private final AtomicBoolean refreshPlanned = new AtomicBoolean();
+  private final Map<CompletableFuture<Response>, RegistryChange> changes =
+      new ConcurrentHashMap<>();
   private final ClusterTime time = new ClusterTime(this);
   private @Nullable SslContext tls;
 
@@ -73,9 +76,31 @@ final class Dispatcher implements AutoCloseable {
       return write.result;
     }
     if (request.changesRegistry()) {
-      return new RegistryChange(this, time, request, timeout).start();
+      RegistryChange change = new RegistryChange(this, time, request, timeout);
+      changes.put(change.result, change);
+      CompletableFuture<?> unused =
+          change.result.whenComplete((response, failure) -> changes.remove(change.result));
+      change.start();
+      return change.result;
     }
-    return call(request, timeout, Map.of(), null).result;
+    return call(request, timeout, request.isScore() ? keyOfScore() : Map.of(), null).result;
+  }
+
+  /** By this, gates and monitors count a score's hedges and retries as one request. */
+  private static Map<String, String> keyOfScore() {
+    return Map.of("idempotency-key", Long.toHexString(ThreadLocalRandom.current().nextLong()));
+  }
+
+  /** Has the change with this result try no more. It ends once it can no longer take effect. */
+  void abandon(CompletableFuture<Response> result) {
+    RegistryChange change = changes.get(result);
+    if (change != null) {
+      change.abandon();
+    }
+  }
+
+  List<CompletableFuture<Response>> changesUnderWay() {
+    return List.copyOf(changes.keySet());
   }
 
   Call call(

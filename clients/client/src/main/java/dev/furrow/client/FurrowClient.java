@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -171,12 +172,26 @@ public final class FurrowClient implements AutoCloseable {
 
   /** Returns a node's answer whatever its status, and throws only if no node gave one. */
   public Response send(Request request) {
-    return await(request, sendAsync(request));
+    CompletableFuture<Response> answer = sendAsync(request);
+    if (request.changesRegistry() && request.timeout() != null) {
+      abandonOnInterrupt(answer);
+    }
+    return await(request, answer);
+  }
+
+  private void abandonOnInterrupt(CompletableFuture<Response> change) {
+    CountDownLatch ended = new CountDownLatch(1);
+    CompletableFuture<?> unused = change.whenComplete((response, failure) -> ended.countDown());
+    try {
+      ended.await();
+    } catch (InterruptedException e) {
+      dispatcher.abandon(change);
+      Thread.currentThread().interrupt();
+    }
   }
 
   private static <T> T await(Request request, CompletableFuture<T> answer) {
-    boolean endsSoon =
-        request.writesRows() || (request.changesRegistry() && request.timeout() == null);
+    boolean endsSoon = request.writesRows() || request.changesRegistry();
     return endsSoon ? awaitWrite(answer) : Futures.await(answer);
   }
 
@@ -193,6 +208,12 @@ public final class FurrowClient implements AutoCloseable {
   @Override
   public void close() {
     dispatcher.close();
+  }
+
+  /** Closes the client, and waits until none of its changes to the registry can take effect. */
+  public void closeAndWaitOutChanges() {
+    close();
+    dispatcher.changesUnderWay().forEach(change -> change.exceptionally(failure -> null).join());
   }
 
   private static String targetPath(String target) {

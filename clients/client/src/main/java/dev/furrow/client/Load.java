@@ -118,7 +118,7 @@ public final class Load {
    */
   public Report publish(Options options) {
     Request request = Request.post(path("publish"), Body.call(counted(options)));
-    return Futures.await(client.call(request.withTimeout(PUBLISH_TIMEOUT), Report.class));
+    return client.send(request.withTimeout(PUBLISH_TIMEOUT)).orThrow().as(Report.class);
   }
 
   /** Gives up an unpublished load, whose rows never become visible. */

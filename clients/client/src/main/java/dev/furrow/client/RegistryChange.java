@@ -7,10 +7,12 @@ import dev.furrow.client.ClusterTime.Sample;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change to the registry, which can no longer take effect once its caller has the answer.
@@ -18,20 +20,25 @@ import java.util.concurrent.TimeoutException;
  * <p>Attempts carry a deadline in the cluster's time, which is never after the call's own end. The
  * registry's verdict binds every attempt, since they share a key. Without one, the call ends only
  * when the deadline of each unanswered attempt has passed.
+ *
+ * <p>Deadlines are near even for long work, such as a gate's run. Its node keeps what it found and
+ * answers that the attempt has expired, and the next attempt confirms the change there.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every path ends in the result.
 final class RegistryChange {
   private static final long ALLOWANCE = SECONDS.toNanos(15);
   private static final long ALLOWANCE_PER_BYTE = SECONDS.toNanos(2) >> 20;
-  private static final long LONGEST_WAIT = SECONDS.toNanos(60);
 
-  private final CompletableFuture<Response> result = new CompletableFuture<>();
+  final CompletableFuture<Response> result = new CompletableFuture<>();
   private final Dispatcher dispatcher;
   private final ClusterTime time;
   private final Request request;
   private final long giveUpAt;
   private long allowance;
   private boolean isInDoubt;
+  private boolean hasRunOut;
+  private volatile boolean isAbandoned;
+  private volatile @Nullable Call latest;
 
   /** When the last unanswered attempt expires, by this machine's steady clock. */
   private long settledAt = System.nanoTime();
@@ -41,26 +48,30 @@ final class RegistryChange {
     this.time = time;
     this.request = request;
     giveUpAt = System.nanoTime() + timeout.toNanos();
-    // A request with a time limit of its own, such as a gate's run, may need all of it.
-    allowance =
-        request.timeout() != null
-            ? timeout.toNanos()
-            : ALLOWANCE + ALLOWANCE_PER_BYTE * request.body().bytes().length;
+    allowance = ALLOWANCE + ALLOWANCE_PER_BYTE * request.body().bytes().length;
   }
 
-  CompletableFuture<Response> start() {
-    attemptOnceTold(time.recent());
-    return result;
+  void start() {
+    attemptOnceTold(null);
   }
 
-  private void attemptOnceTold(CompletableFuture<Sample> asked) {
-    asked
-        .copy()
+  void abandon() {
+    isAbandoned = true;
+    Call call = latest;
+    if (call != null && !dispatcher.isClosed()) {
+      call.cancelSoon();
+    }
+  }
+
+  /** An older time would make this give way to the caller's own last change. */
+  private void attemptOnceTold(@Nullable URI node) {
+    time.survey()
+        .exceptionallyCompose(failure -> time.refresh())
         .orTimeout(left(), NANOSECONDS)
         .whenComplete(
             (now, failure) -> {
               if (failure == null && left() > 0) {
-                attempt(now);
+                attempt(now, node);
               } else if (failure == null || failure instanceof TimeoutException) {
                 fail(FurrowException.unavailable("no node took the change in time"));
               } else {
@@ -69,28 +80,44 @@ final class RegistryChange {
             });
   }
 
-  private void attempt(Sample now) {
+  private void attempt(Sample now, @Nullable URI node) {
+    if (isAbandoned || result.isDone()) {
+      fail(FurrowException.unavailable("interrupted"));
+      return;
+    }
     long span = Math.min(allowance, left());
     long deadline = now.timeIn(span);
-    long passesAt = System.nanoTime() + span;
-    Call call =
-        dispatcher.call(
-            request, Duration.ofNanos(left()), Map.of(Call.DEADLINE, Times.format(deadline)), null);
+    long began = System.nanoTime();
+    Map<String, String> times =
+        Map.of("furrow-sent-at", Times.format(now.time()), Call.DEADLINE, Times.format(deadline));
+    Call call = dispatcher.call(request, Duration.ofNanos(left()), times, node);
+    latest = call;
+    if (isAbandoned) {
+      abandon();
+    }
     call.result.whenComplete(
         (response, failure) -> {
           if (call.leftInDoubt()) {
             isInDoubt = true;
-            settledAt = passesAt;
+            settledAt = began + span;
           }
           if (failure != null) {
             fail(FurrowException.of(failure));
           } else if (response.status() == ErrorCode.EXPIRED.httpStatus()) {
-            allowance = 2 * span;
-            attemptOnceTold(time.refresh());
+            allowFor(System.nanoTime() - began, span);
+            attemptOnceTold(response.node());
           } else {
             answer(response);
           }
         });
+  }
+
+  /** An attempt that runs out again was no mere confirmation, as when a balancer chose its node. */
+  private void allowFor(long took, long span) {
+    if (took > span / 2) {
+      allowance = hasRunOut ? 2 * Math.max(took, span) : allowance;
+      hasRunOut = true;
+    }
   }
 
   private void answer(Response response) {
@@ -118,7 +145,7 @@ final class RegistryChange {
   }
 
   private void onceSettled(Runnable outcome) {
-    long wait = dispatcher.isClosed() ? 0 : Math.min(settledAt - System.nanoTime(), LONGEST_WAIT);
+    long wait = settledAt - System.nanoTime();
     if (wait <= 0) {
       outcome.run();
     } else {

@@ -107,7 +107,6 @@ class AwkwardCallersTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the wait for a node's call")
   void noNodeCallsAnAddressThatOnlyAWriterHasNamed() throws IOException {
     JsonNode made =
         ask("/v1/tokens", Map.of("name", "feeder", "team", "cards", "roles", List.of("writer")));
@@ -123,7 +122,7 @@ class AwkwardCallersTest {
               .formatted(named.getLocalPort());
       Body files = Body.json(Map.of("files", List.of(Map.of("name", "a.yaml", "text", file))));
       Response applied = writer.send(Request.post("/v1/apply", files).withTimeout(PATIENCE));
-      assertThat(applied.status()).as(applied.text()).isIn(200, 403);
+      assertThat(applied.status()).as(applied.text()).isEqualTo(403);
 
       named.setSoTimeout(60_000);
       assertThat(catchThrowable(() -> named.accept().close()))
