@@ -32,14 +32,21 @@ for name in ("feast_streamed", "feast_holed"):
             Field(name="holder", dtype=Int64),
             Field(name="ceiling", dtype=Int64),
             Field(name="is_degraded", dtype=Bool),
+            Field(name="refuse_degraded", dtype=Bool),
         ],
         source=FileSource(path="unused.parquet", timestamp_field="event_timestamp"),
     )
     store.registry.apply_feature_view(view, store.project)
 
 
+@on_demand_feature_view(sources=[view], schema=[Field(name="thrice", dtype=Int64)])
+def tripled(rows: pd.DataFrame) -> pd.DataFrame:
+    return pd.DataFrame({"thrice": 3 * rows["ceiling"]})
+
+
 @on_demand_feature_view(
-    sources=[view], schema=[Field(name="twice", dtype=Int64), Field(name="marked", dtype=Bool)]
+    sources=[view[["ceiling", "is_degraded"]]],
+    schema=[Field(name="twice", dtype=Int64), Field(name="marked", dtype=Bool)],
 )
 def doubled(rows: pd.DataFrame) -> pd.DataFrame:
     return pd.DataFrame({"twice": 2 * rows["ceiling"], "marked": rows["is_degraded"]})
@@ -47,6 +54,7 @@ def doubled(rows: pd.DataFrame) -> pd.DataFrame:
 
 store.registry.apply_entity(DUMMY_ENTITY, store.project)
 store.registry.apply_feature_view(doubled, store.project)
+store.registry.apply_feature_view(tripled, store.project)
 
 
 def look_up(*features: str) -> dict[str, Any] | str:
@@ -56,7 +64,7 @@ def look_up(*features: str) -> dict[str, Any] | str:
         return str(refusal)
 
 
-row = {"holder": 1, "ceiling": 900, "is_degraded": False}
+row = {"holder": 1, "ceiling": 900, "is_degraded": False, "refuse_degraded": False}
 store.write_to_online_store(
     "feast_streamed", pd.DataFrame([row | {"event_timestamp": datetime.now(UTC) - timedelta(hours=1)}])
 )
@@ -64,7 +72,7 @@ got = {
     "whole": look_up("feast_streamed:ceiling"),
     "unasked": look_up("feast_holed:ceiling"),
     "asked": look_up("feast_holed:ceiling", "feast_holed:is_degraded"),
-    "on demand": look_up("doubled:twice"),
+    "on demand": look_up("tripled:thrice"),
     "passed on": look_up("doubled:twice", "doubled:marked"),
 }
 print(json.dumps(got))

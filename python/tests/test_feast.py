@@ -46,6 +46,5 @@ def test_feast_gets_whole_values_and_a_degraded_one_only_with_its_mark(got: Any)
     assert got["passed on"] == {"holder": [1, 2], "twice": [200, 400], "marked": [True, False]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Feast asks for the mark itself, and drops it")
 def test_an_on_demand_view_gives_no_degraded_value_without_its_mark(got: Any) -> None:
     assert "409" in got["on demand"]

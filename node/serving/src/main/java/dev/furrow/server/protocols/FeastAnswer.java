@@ -20,6 +20,13 @@ final class FeastAnswer {
   /** Feast's own client drops the metadata, and any feature whose name starts with `_`. */
   static final String MARK = "is_degraded";
 
+  /**
+   * Takes back the leave that the mark gives. For an on-demand view Feast asks for every field of
+   * its sources, and then drops the mark; only this field tells that from a caller who wants the
+   * mark.
+   */
+  static final String GUARD = "refuse_degraded";
+
   private static final String NO_TIME = "1970-01-01T00:00:00Z";
 
   private record Column(
@@ -56,6 +63,7 @@ final class FeastAnswer {
       List<ObjectNode> rows,
       List<String> names,
       IntPredicate isMark,
+      boolean isGuarded,
       List<JsonNode> readings) {
     FeastAnswer answer = new FeastAnswer(keys, rows, readings);
     int read = 0;
@@ -65,6 +73,14 @@ final class FeastAnswer {
           isMark.test(i) ? marksOf(readings, FeastAnswer::isDegraded) : valuesOf(readings, read++));
     }
     boolean degraded = readings.stream().anyMatch(FeastAnswer::isDegraded);
+    if (degraded && isGuarded) {
+      throw unseenMark(
+          "leave out "
+              + GUARD
+              + ", also from the sources of an on-demand view that passes "
+              + MARK
+              + " on");
+    }
     if (degraded && IntStream.range(0, names.size()).noneMatch(isMark)) {
       throw unseenMark("also ask for the feature VIEW:" + MARK);
     }

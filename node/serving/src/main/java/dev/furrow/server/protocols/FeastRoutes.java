@@ -97,6 +97,8 @@ public final class FeastRoutes implements RouteGroup {
     if (refs.isEmpty()) {
       throw FurrowException.badInput("features must name a feature beside " + FeastAnswer.MARK);
     }
+    boolean isGuarded =
+        asked.stream().anyMatch(ref -> ref.feature().equals(FeastAnswer.GUARD) && isMark(ref));
     String entity = timeline.catalog().entityOf(refs);
     List<String> others = Columns.otherTypes(timeline.catalog(), entity, columns);
     List<String> keys = keyColumns(entity, refs);
@@ -124,7 +126,8 @@ public final class FeastRoutes implements RouteGroup {
                     null),
                 instant),
         readings ->
-            FeastAnswer.ofReadings(keys, rows, names, i -> !refs.contains(asked.get(i)), readings));
+            FeastAnswer.ofReadings(
+                keys, rows, names, i -> !refs.contains(asked.get(i)), isGuarded, readings));
   }
 
   /** Feast's answers begin with every join key. */
@@ -136,7 +139,8 @@ public final class FeastRoutes implements RouteGroup {
 
   /** A view may have a feature of that name itself. */
   private boolean isMark(FeatureRef ref) {
-    return ref.feature().equals(FeastAnswer.MARK) && timeline.catalog().findFeature(ref) == null;
+    return List.of(FeastAnswer.MARK, FeastAnswer.GUARD).contains(ref.feature())
+        && timeline.catalog().findFeature(ref) == null;
   }
 
   /** A feature service is a model's champion, with its bound on staleness and its decision log. */
