@@ -158,3 +158,30 @@ def test_numbers_among_categories_are_the_texts_that_they_are_stored_as(client: 
     assert indexes(codes.dropna().unique()) == [0, 1, None]
     with pytest.raises(ValueError, match="a null is no category"):
         indexes(codes.unique())
+
+
+def test_a_member_that_no_record_has_is_not_taken_from_its_namesake(client: furrow.Client) -> None:
+    flattened = pd.json_normalize([{"dealer": 1, "at": AT, "paid": 15_000, "bill": {"currency": "EUR"}}])
+
+    with pytest.raises(furrow.FurrowError, match=r"beside bill\.currency"):
+        client.ingest("bills@v1", flattened)
+
+
+def test_a_totals_row_is_not_scored(client: furrow.Client) -> None:
+    model = "model: {kind: linear, weights: [1], missing: 0}"
+    client.post("/v1/models", {"text": f"{{name: totted, team: risk, features: ['bills@v1:paid'], {model}}}"})
+    summed = pd.DataFrame({"dealer": [11, 12]})
+    summed.loc["Total"] = summed.sum()
+    footed: list[Any] = [
+        ["1", "2", "Total"],
+        ["1", "2", "All"],
+        ["ann", "bo", "Grand total"],
+        [*range(20), 190],
+    ]
+    clean: list[Any] = [[1, 2, 3], ["ann", "bo"], ["Total", "1", "2"], ["Total"]]
+
+    for keys in [summed, *(pd.DataFrame({"dealer": keys}) for keys in footed)]:
+        with pytest.raises(furrow.FurrowError, match="totals row"):
+            client.score_set(keys, model="totted", version=1)
+    for keys in clean:
+        assert len(client.score_set(pa.table({"dealer": keys}), model="totted", version=1).table) == len(keys)

@@ -105,6 +105,8 @@ def _require_no_namesake(
     if any(way in objects and way in found and _is_all_null(found[way]) for way in _ways_to(place)):
         return
     signs = [*objects]
+    # Flattening makes no column for a member that no record has.
+    signs += [at for at in found if len(place) > 1 and len(at) > 1 and at[0] == place[0]]
     signs += [
         at
         for other, at in places.items()

@@ -17,6 +17,7 @@ from tqdm.auto import tqdm
 
 from furrow._encoding import Table, dumps, pieces, records, require_columns, to_arrow, without_nan
 from furrow._export import export
+from furrow._footer import require_no_totals
 from furrow._http import Connection, path
 from furrow._intact import intact_key, intact_keys, require_intact, short_floats
 from furrow._manifest import Features, by_name, manifest_entry, spelled, with_categories
@@ -308,6 +309,7 @@ class Client:
         require_intact(table, types)
         size = min(outline["max_rows"], _CELLS_PER_REQUEST // len(types))
         given = pieces(require_columns(table, list(types)), size, "Score set")
+        require_no_totals(keys, table[outline["entity_column"]])
         added = self._scores(order, ((start, {"keys": piece}) for start, piece in given))
         whole = pa.Table.from_arrays(table.columns + added.columns, table.column_names + added.column_names)
         return parse(ScoreSet, order | {"table": whole})

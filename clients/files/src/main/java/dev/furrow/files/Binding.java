@@ -47,6 +47,7 @@ record Binding(List<Column> columns, List<String> ignored, List<String> absent) 
     FlatColumns flat =
         flat(header, reader)
             .requireNoNamesake(
+                header,
                 name ->
                     isNested.computeIfAbsent(
                         name,

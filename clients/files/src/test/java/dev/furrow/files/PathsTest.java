@@ -42,12 +42,14 @@ class PathsTest {
   void flatColumnsAreFoundByTheirWholePathsOrElseByName() throws IOException {
     assertThat(csv("Who.ID,amount,Paid.Amount", "7,9,100")).isEqualTo("100.00");
     assertThat(csv("who.id,amount,paid,paid.amount", "7,9,,")).isEqualTo("null");
-    assertThat(csv("borrower_id,amount,paid.currency", "7,100,USD")).isEqualTo("100.00");
+    assertThat(csv("borrower_id,amount,currency", "7,100,USD")).isEqualTo("100.00");
     assertThat(csv("borrower_id,amount,paid", "7,100,yes")).isEqualTo("100.00");
   }
 
   @Test
   void aColumnThatMayBeANamesakeIsRefused() {
+    assertThatThrownBy(() -> csv("borrower_id,amount,Paid.Currency", "7,9,USD"))
+        .hasMessageContaining("to paid.amount");
     assertThatThrownBy(() -> csv("who.id,amount", "7,9")).hasMessageContaining("to paid.amount");
     assertThatThrownBy(() -> csv("borrower_id,amount,paid_amount", "7,9,100"))
         .hasMessageContaining("to paid.amount");

@@ -41,7 +41,7 @@ final class RowConverter {
     reader = isImport ? RowReader.forImport(table) : new RowReader(table);
     List<String> names = List.of(frame.fieldNames());
     Predicate<String> isGiven = column -> indexOf(column, names) >= 0;
-    FlatColumns flat = new FlatColumns(table, isGiven).requireNoNamesake(isGiven);
+    FlatColumns flat = new FlatColumns(table, isGiven).requireNoNamesake(names, isGiven);
     ignored = new ArrayList<>(names);
     for (Cell cell : reader.cells()) {
       int index = indexOf(flat.nameOf(cell.name()), names);

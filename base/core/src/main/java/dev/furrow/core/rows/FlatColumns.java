@@ -2,6 +2,7 @@ package dev.furrow.core.rows;
 
 import dev.furrow.core.FurrowException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,9 +90,10 @@ public final class FlatColumns {
    * which that name may mean anything. Also refuses a sign of deletions that may not be the row's
    * own.
    *
+   * @param names all of the input's columns
    * @param isNested whether the input has a column of that name that may hold objects
    */
-  public FlatColumns requireNoNamesake(Predicate<String> isNested) {
+  public FlatColumns requireNoNamesake(Collection<String> names, Predicate<String> isNested) {
     if (!unreadFlags.isEmpty()) {
       throw FurrowException.badInput(
           "the column %s may mark deletions, and is not read; drop it, and mark them in a column _deleted"
@@ -105,7 +107,7 @@ public final class FlatColumns {
             List<String> steps = TableSchema.stepsOf(path);
             requireFlat(column, steps, isNested);
             if (isGiven.test(column)) {
-              requireNoRival(column, steps, flattened);
+              requireNoRival(column, steps, flattened, names);
             }
           }
         });
@@ -131,12 +133,22 @@ public final class FlatColumns {
             });
   }
 
-  private void requireNoRival(String column, List<String> steps, List<String> flattened) {
+  private void requireNoRival(
+      String column, List<String> steps, List<String> flattened, Collection<String> names) {
+    // Flattening makes no column for a member that no record has.
+    String object = steps.get(0) + ".";
+    Stream<String> siblings =
+        names.stream()
+            .filter(
+                name ->
+                    steps.size() > 1
+                        && name.regionMatches(true, 0, object, 0, object.length())
+                        && !declared.contains(name));
     Stream<String> joined =
         OTHER_SEPARATORS.stream()
             .map(separator -> String.join(separator, steps))
             .filter(name -> !declared.contains(name) && isGiven.test(name));
-    Stream.concat(joined, flattened.stream())
+    Stream.concat(Stream.concat(joined, flattened.stream()), siblings)
         .findFirst()
         .ifPresent(
             sign -> {

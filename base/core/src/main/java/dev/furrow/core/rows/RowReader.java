@@ -461,6 +461,8 @@ public final class RowReader {
 
   private Converter converter(Field field, int index) {
     LongConsumer target = bits -> row.set(index, bits);
+    long lead =
+        field.type().equals(FieldType.TIMESTAMP) ? AssumedCenturies.leadOf(field.name()) : 0;
     return switch (field.type().kind()) {
       case STRING -> new Converter.Textual(row.texts[index], MAX_TEXT_BYTES, row.present, index);
       case LONG, DECIMAL -> new Converter.Exact(field.type().scale(), target);
@@ -473,7 +475,7 @@ public final class RowReader {
               target.andThen(
                   micros -> {
                     if (times.wasCenturyAssumed()) {
-                      centuries.note(field.name(), micros);
+                      centuries.note(field.name(), micros, lead);
                     }
                   }));
     };

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.furrow.core.Field;
+import dev.furrow.core.FieldType;
 import dev.furrow.core.Times;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +28,24 @@ class DeclaredCenturyTest {
   void aFieldMayLieAtItsStartAndSoMayAnEventThatIsSpeltInFull() {
     assertThat(Times.format(read("31.12.29", false).eventTime(0))).startsWith("2029-12-31");
     assertThat(Times.format(read("1930-01-02T00:00:00Z", false).eventTime(0))).startsWith("1930");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"born", "date_of_birth", "applicant_dob"})
+  void withoutOneABirthThatMayBeOfSomeoneVeryOldIsRefused(String birth) {
+    for (String date : List.of("09.05.30", "09.05.24")) {
+      assertThatThrownBy(() -> readUndeclared(birth, date)).hasMessageContaining("yy{1930}");
+      assertThat(readUndeclared("stubborn_until", date).size()).isOne();
+    }
+    assertThat(readUndeclared(birth, "09.05.07").size()).isOne();
+  }
+
+  private static RowBatch readUndeclared(String field, String date) {
+    TableSchema table =
+        TableSchema.view(1, "people", "person", List.of(new Field(field, FieldType.TIMESTAMP)))
+            .withTime("at", new TimeRules("UTC", null, "dd.MM.yy"));
+    String row = "{'person': 7, 'at': '02.03.26', '%s': '%s'}".formatted(field, date);
+    return new JsonRows(new RowReader(table)).readAll(row.replace('\'', '"').getBytes(UTF_8));
   }
 
   private static RowBatch read(String time, boolean isDeletion) {

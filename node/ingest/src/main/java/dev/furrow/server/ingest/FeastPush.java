@@ -66,6 +66,7 @@ public final class FeastPush implements RouteGroup {
     FlatColumns flat =
         new FlatColumns(table, df::containsKey)
             .requireNoNamesake(
+                df.keySet(),
                 name -> df.getOrDefault(name, List.of()).stream().anyMatch(JsonNode::isObject));
     List<String> moved = flat.moved();
     Map<String, List<JsonNode>> columns = new LinkedHashMap<>(df);
