@@ -4,6 +4,8 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Identity;
+import dev.furrow.catalog.gates.GateDefinition;
+import dev.furrow.catalog.gates.HoldoutRule;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Json;
 import dev.furrow.core.Level;
@@ -12,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The results of the newest commands that came with an idempotency key. Refusals are kept too, or a
@@ -48,8 +52,9 @@ final class RememberedResults {
    * Hashes of an actor's key and of what it asked for, so that neither's size matters.
    *
    * @param formerKey under which levels before 5 stored it, with a person's username
+   * @param firstFingerprint as release 0.1.0 had it
    */
-  record Request(String key, String formerKey, String fingerprint) {
+  record Request(String key, String formerKey, String fingerprint, String firstFingerprint) {
     static @Nullable Request of(Actor actor, @Nullable String key, Command command, Level level) {
       Object request = key == null ? null : command.request();
       if (request == null) {
@@ -59,7 +64,25 @@ final class RememberedResults {
           command instanceof Command.Recall recall ? recall.fingerprint() : hash(request);
       String sender =
           level.isAtLeast(Level.V0_5) ? Identity.lastingPart(actor.name()) : actor.name();
-      return new Request(hash(sender + " " + key), hash(actor.name() + " " + key), fingerprint);
+      return new Request(
+          hash(sender + " " + key),
+          hash(actor.name() + " " + key),
+          fingerprint,
+          request instanceof Command.Apply apply && !apply.definitions().gates().isEmpty()
+              ? hash(withoutLaterDefaults(apply))
+              : fingerprint);
+    }
+
+    /** Gates have gained these two. */
+    private static JsonNode withoutLaterDefaults(Command.Apply apply) {
+      JsonNode json = Json.MAPPER.readTree(Json.bytes(apply));
+      for (int i = 0; i < apply.definitions().gates().size(); i++) {
+        GateDefinition gate = apply.definitions().gates().get(i);
+        if (gate.callers().isEmpty() && gate.holdout().equals(HoldoutRule.DEFAULT)) {
+          ((ObjectNode) json.at("/definitions/gates/" + i)).remove(List.of("holdout", "callers"));
+        }
+      }
+      return json;
     }
 
     Answer answered(Result result) {
@@ -76,7 +99,8 @@ final class RememberedResults {
     if (entry == null) {
       return null;
     }
-    if (!entry.fingerprint().equals(request.fingerprint())) {
+    if (!entry.fingerprint().equals(request.fingerprint())
+        && !entry.fingerprint().equals(request.firstFingerprint())) {
       return Result.Refused.REUSED_KEY;
     }
     return Result.decode(entry.result());

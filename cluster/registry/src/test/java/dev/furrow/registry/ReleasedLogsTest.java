@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Json;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -43,7 +42,6 @@ class ReleasedLogsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "retries that pass for reused keys")
   void aReleasesSnapshotKnowsTheRetriesOfItsCommands() throws IOException {
     List<String> refused = new ArrayList<>();
     for (String release : List.of("0.1.0", "7a663c9", "0.3.0")) {
