@@ -256,7 +256,7 @@ public final class Routes {
   }
 
   private AsyncHandler confirmingAbsence(AsyncHandler handler) {
-    return request -> notFoundCheck.confirmed(() -> handler.handle(request));
+    return request -> notFoundCheck.confirmed(request.actor(), () -> handler.handle(request));
   }
 
   /** The wait comes before the call's turn, which would otherwise run out ahead of the work. */

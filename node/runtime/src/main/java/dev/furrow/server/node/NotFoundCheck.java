@@ -1,6 +1,9 @@
 package dev.furrow.server.node;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Identity;
+import dev.furrow.catalog.access.SignOn;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -30,6 +33,11 @@ public final class NotFoundCheck {
    * before the call. Otherwise it is made again on one that has, or fails as UNAVAILABLE.
    */
   public <T> CompletableFuture<T> confirmed(Supplier<CompletableFuture<T>> call) {
+    return confirmed(Actor.CLUSTER, call);
+  }
+
+  /** The same for a caller whose own rights may have come from an older catalog. */
+  public <T> CompletableFuture<T> confirmed(Actor caller, Supplier<CompletableFuture<T>> call) {
     Catalog before = timeline.catalog();
     CompletableFuture<T> first = Futures.attempt(call);
     if (first.state() == Future.State.SUCCESS) {
@@ -40,7 +48,16 @@ public final class NotFoundCheck {
             !DENIALS.contains(FurrowException.of(failure).code())
                 ? first
                 : caughtUp(FurrowException.of(failure))
+                    .thenRun(() -> requireSameRights(caller))
                     .thenComposeAsync(_ -> timeline.catalog().equals(before) ? first : call.get()));
+  }
+
+  private void requireSameRights(Actor caller) {
+    if (caller.identity() instanceof Identity identity
+        && !SignOn.actorOf(identity, timeline.catalog(), timeline.time()).equals(caller)) {
+      throw FurrowException.unavailable(
+          "this node had yet to hear of the JWT's present rights; try again");
+    }
   }
 
   private CompletableFuture<Long> caughtUp(FurrowException denial) {
