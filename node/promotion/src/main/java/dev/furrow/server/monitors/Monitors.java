@@ -63,8 +63,7 @@ public final class Monitors implements AutoCloseable {
   private final ObjIntConsumer<Model> fetchFirst;
   private final FairPool threads =
       FairPool.patient(AT_ONCE, MOST_WAITING, Niceness.yieldingThreads("monitor"));
-  private final Set<String> busyTeams = ConcurrentHashMap.newKeySet();
-  private final Set<String> running = ConcurrentHashMap.newKeySet();
+  private final MonitorTurns turns = new MonitorTurns(AT_ONCE);
 
   /** The runs that failed here. The registry may have been out of reach, and not know of them. */
   private final Map<String, MonitorAttempt> failures = new ConcurrentHashMap<>();
@@ -89,13 +88,12 @@ public final class Monitors implements AutoCloseable {
     schedule = new Periodic("monitors", Duration.ofMillis(500), this::runWhatIsDue);
   }
 
-  /** One of each team's, so that a team with many delays only its own. */
   private void runWhatIsDue() {
     if (!timeline.isLeader()) {
       return;
     }
     // Read first, since a run leaves it only once the catalog shows how it ended.
-    Set<String> underWay = Set.copyOf(running);
+    Set<String> underWay = turns.running();
     long now = timeline.time();
     Catalog catalog = timeline.catalog();
     failures.keySet().removeIf(name -> catalog.findMonitor(name) == null);
@@ -109,23 +107,23 @@ public final class Monitors implements AutoCloseable {
           && last.unended() > 0
           && !last.equals(last.lost())) {
         note(monitor, last.lost());
-      } else if (isDue(monitor, catalog, now) && busyTeams.add(definition.team())) {
+      } else if (isDue(monitor, catalog, now)) {
         start(definition.name(), definition.team());
       }
     }
   }
 
   private void start(String name, String team) {
-    running.add(name);
     Ticket ticket = Ticket.forChange(accounts.ofTeam(team));
-    var _ =
-        threads
-            .run(ticket, () -> ticket.call(() -> attempt(name)))
-            .whenComplete(
-                (_, _) -> {
-                  running.remove(name);
-                  busyTeams.remove(team);
-                });
+    Ticket measuring = ticket.forAttempt();
+    if (turns.begin(name, team, System.nanoTime(), measuring::cancel)) {
+      var _ =
+          threads
+              .run(ticket, () -> ticket.call(() -> attempt(name, measuring)))
+              .whenComplete(
+                  (hasResults, failure) ->
+                      turns.end(name, System.nanoTime(), failure == null && hasResults));
+    }
   }
 
   private @Nullable MonitorAttempt lastAttempt(Monitor monitor) {
@@ -149,8 +147,8 @@ public final class Monitors implements AutoCloseable {
     }
   }
 
-  /** Says whether it gave results. */
-  private boolean attempt(String name) {
+  /** Says whether it gave results. Only its measuring is ever cut short, and no rollback. */
+  private boolean attempt(String name, Ticket measuring) {
     long snapshot = Futures.await(timeline.barrier());
     Catalog catalog = timeline.catalog();
     Monitor monitor = catalog.findMonitor(name);
@@ -159,9 +157,13 @@ public final class Monitors implements AutoCloseable {
     }
     try {
       note(monitor, MonitorAttempt.begunAfter(lastAttempt(monitor), snapshot));
-      run(monitor, catalog, snapshot);
+      record(monitor, catalog, measuring.call(() -> measure(monitor, catalog, snapshot)));
       return true;
     } catch (RuntimeException e) {
+      if (measuring.whyEnded() != null) {
+        note(monitor, new MonitorAttempt(timeline.time(), 0, null));
+        return false;
+      }
       LOG.warn("The monitor {} could not run, and will be tried again: {}", name, e.toString());
       MonitorAttempt failed =
           MonitorAttempt.failed(timeline.time(), Refusals.withoutValues(FurrowException.of(e)));
@@ -171,13 +173,18 @@ public final class Monitors implements AutoCloseable {
     }
   }
 
-  private void run(Monitor monitor, Catalog catalog, long snapshot) {
+  private List<MonitorResult> measure(Monitor monitor, Catalog catalog, long snapshot) {
     MonitorDefinition definition = monitor.definition();
     List<MonitorResult> results = new ArrayList<>();
     for (int version : monitor.versions(catalog)) {
       results.addAll(
           new MonitorRun(definition, version, catalog, snapshot, shadow, baselines).results());
     }
+    return results;
+  }
+
+  private void record(Monitor monitor, Catalog catalog, List<MonitorResult> results) {
+    MonitorDefinition definition = monitor.definition();
     Model model = catalog.model(definition.model());
     ArtifactCheck artifact = ArtifactCheck.NOT_ASKED;
     Rehearsal rehearsal = null;

@@ -128,6 +128,11 @@ class HeavyMonitorsTest {
           .until(() -> ask(client, "busy", Map.of("entity", 1)) == 503);
       IntStream.range(0, REQUESTS).forEach(_ -> ask(client, "busy", Map.of("entity", 1)));
       owner.apply("monitors: [{name: busy, model: busy, team: cards, checks: {shadow: {}}}]");
+      for (String team : List.of("fraud", "loans", "risk")) {
+        owner.apply(
+            "monitors: [{name: busy_%s, model: busy, team: %<s, checks: {shadow: {}}}]"
+                .formatted(team));
+      }
 
       owner.apply(
           "views: [{name: asked, version: 1, team: cards, inputs: {x: double}, features: {a: {expr: x}}}]");
