@@ -174,8 +174,9 @@ class Connection:
     def look_up(self, target: str, body: Json, *, wait: float) -> Json:
         """A score, whose caller would rather hear a refusal than wait."""
         given = dumps(_given(body))
+        call = {"Furrow-Call-Id": uuid.uuid4().hex}
         return loads(
-            self._attempts("POST", target, given, {}, [], wait=wait, retry_for=1, lookup=True).content
+            self._attempts("POST", target, given, call, [], wait=wait, retry_for=1, lookup=True).content
         )
 
     def send(

@@ -8,7 +8,13 @@ paths:
         Refused with `stale` if a feed lags by more than the model tolerates, and with `overloaded` if
         requests have been queueing on the node for a second.
       security: [{token: [scorer]}]
-      parameters: [{name: name, in: path, required: true, schema: {type: string}}, {$ref: '#/components/parameters/Timeout'}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/Timeout'}
+        - name: Furrow-Call-Id
+          in: header
+          description: The same for a request's hedges and retries, which gates and monitors then count once.
+          schema: {type: string}
       requestBody:
         required: true
         content:

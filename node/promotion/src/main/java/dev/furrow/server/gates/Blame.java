@@ -11,6 +11,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.gates.Trial.Cause;
 import dev.furrow.server.serving.Instants;
+import dev.furrow.server.serving.Interruptions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -90,7 +91,8 @@ final class Blame {
     return request.wasRefusedAs(ErrorCode.UNAVAILABLE)
         || request.wasRefusedAs(ErrorCode.OVERLOADED)
         || request.wasRefusedAs(ErrorCode.EXPIRED)
-        || (request.refusal() instanceof String why && Instants.blamesTheCopy(why));
+        || (request.refusal() instanceof String why
+            && (Instants.blamesTheCopy(why) || Interruptions.areBlamedBy(why)));
   }
 
   /** A feed that nothing served from need not have been current before the version was there. */

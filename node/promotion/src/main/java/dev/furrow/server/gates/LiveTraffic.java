@@ -101,6 +101,7 @@ final class LiveTraffic {
             contest.liveCallers(),
             served,
             inputNames());
+    Attempts attempts = new Attempts();
     int batch = FIRST_BATCH;
     DecisionId cursor = null;
     do {
@@ -108,7 +109,7 @@ final class LiveTraffic {
       LogPage<Decision> page =
           shadow.requests(
               live, cursor, Math.clamp(wanted - counted(), USUAL_REQUESTS / 5, USUAL_REQUESTS));
-      List<Decision> rest = page.entries();
+      List<Decision> rest = attempts.distinct(page.entries());
       while (!rest.isEmpty() && counted() < wanted && !mayStop.test(counted() - least)) {
         int useful = roomForFeatures > 0 ? roomForFeatures : wanted - counted();
         int size = Math.min(Math.min(batch, rest.size()), Math.max(FIRST_BATCH, useful));

@@ -26,6 +26,7 @@ class BlameTest {
             List.of(
                 "stale: no copy within reach has been in touch with the registry for 5s",
                 "stale: this copy is 7s behind, and risk accepts a lag of 5s",
+                "stale: logins is 9s behind, and risk accepts a lag of 5s (the cluster itself was just interrupted)",
                 "unavailable: no node answered",
                 "overloaded: too many requests are waiting"))
         .allSatisfy(why -> assertThat(verdictOnLag(why)).isInstanceOf(Blame.LeftOut.class));

@@ -20,6 +20,7 @@ public record DecisionId(long entityHash, long time, long serial)
     implements Comparable<DecisionId> {
   private static final HexFormat HEX = HexFormat.of();
   private static final int TIME_BITS = 52;
+  private static final int ATTEMPT_BITS = 16;
   private static final long TIME_MASK = (1L << TIME_BITS) - 1;
 
   /** In a serial, above the digits that are shown: whether the text has check digits. */
@@ -36,13 +37,25 @@ public record DecisionId(long entityHash, long time, long serial)
   }
 
   public static DecisionId next(EntityKey entity, long time) {
-    long serial = ThreadLocalRandom.current().nextLong() >>> 16;
+    return ofAttempt(entity, time, ThreadLocalRandom.current().nextInt());
+  }
+
+  /** The serial begins with {@code call}, which all attempts at one request share. */
+  public static DecisionId ofAttempt(EntityKey entity, long time, int call) {
+    long serial =
+        (Integer.toUnsignedLong(call) << ATTEMPT_BITS)
+            | ThreadLocalRandom.current().nextLong(1L << ATTEMPT_BITS);
     return new DecisionId(entity.hash(), time, time >>> TIME_BITS == 0 ? serial | CHECKED : serial);
   }
 
   static DecisionId of(RowVersion row) {
     return new DecisionId(
         row.entity().hash(), row.eventTime(), (Long) Objects.requireNonNull(row.id()));
+  }
+
+  /** The same for the hedges and retries of one request. */
+  public long call() {
+    return entityHash ^ (serial >>> ATTEMPT_BITS);
   }
 
   /** Whether a node made it. One in 4,095 mistyped ids passes too. */

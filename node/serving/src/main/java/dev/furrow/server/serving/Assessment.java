@@ -267,7 +267,9 @@ public record Assessment(
               : feeds.micros() > proofAge
                   ? feeds.describe()
                   : Instants.explainAge(timeline, store, asOf);
-      throw stale(cause);
+      throw CatalogFreshness.isCurrent(timeline, store, 0)
+          ? stale(cause)
+          : Interruptions.blamedIn(stale(cause));
     }
     return lag;
   }

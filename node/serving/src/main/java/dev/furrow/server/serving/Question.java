@@ -18,6 +18,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param recipient the token's holder; null if the answer goes nowhere
  * @param sharedInstant see {@link Instants#sharedBy}
+ * @param call random, but the same for the hedges and retries of one request
  */
 public record Question(
     String model,
@@ -32,27 +34,46 @@ public record Question(
     ScoreRequest request,
     @Nullable String accept,
     @Nullable Actor recipient,
-    long sharedInstant) {
+    long sharedInstant,
+    int call) {
   private static final int MAX_REFUSAL_LENGTH = 1_000;
 
+  /** Where level 4 has the size of the body, which is never empty. */
+  private static final int HAS_CALL = 0;
+
   Question(String model, Actor recipient, ScoreRequest request, @Nullable String accept) {
-    this(model, recipient.name(), request, accept, recipient, Times.NEVER);
+    this(
+        model,
+        recipient.name(),
+        request,
+        accept,
+        recipient,
+        Times.NEVER,
+        ThreadLocalRandom.current().nextInt());
   }
 
   /** One whose answer goes nowhere. */
   public Question(String model, String caller, ScoreRequest request, @Nullable String accept) {
-    this(model, caller, request, accept, null, Times.NEVER);
+    this(model, caller, request, accept, null, Times.NEVER, 0);
   }
 
   Question sharing(long instant) {
-    return new Question(model, caller, request, accept, recipient, instant);
+    return new Question(model, caller, request, accept, recipient, instant, call);
+  }
+
+  Question ofCall(int same) {
+    return new Question(model, caller, request, accept, recipient, sharedInstant, same);
   }
 
   /** For another node, with the body that the request was read from, if any. */
-  byte[] encode(byte @Nullable [] original) {
+  byte[] encode(byte @Nullable [] original, Level level) {
     byte[] body = original != null ? original : Json.bytes(request);
     Actor actor = Objects.requireNonNull(recipient);
-    Bytes.Writer out = new Bytes.Writer(body.length + 128).sized(body).string(model);
+    Bytes.Writer out = new Bytes.Writer(body.length + 128);
+    if (level.isAtLeast(Level.V0_5)) {
+      out.int8(HAS_CALL).int32(call);
+    }
+    out.sized(body).string(model);
     out.string(accept == null ? "" : accept).string(actor.name()).string(actor.team());
     actor.roles().forEach(role -> out.string(role.name()));
     return out.toArray();
@@ -60,6 +81,11 @@ public record Question(
 
   static Question decode(byte[] encoded) {
     Bytes.Reader in = new Bytes.Reader(encoded);
+    int call = ThreadLocalRandom.current().nextInt();
+    if (encoded[0] == HAS_CALL) {
+      in.int8();
+      call = in.int32();
+    }
     ScoreRequest request = ScoreRequest.read(in.sized());
     String model = in.string();
     String accept = in.string();
@@ -70,7 +96,8 @@ public record Question(
       roles.add(Role.valueOf(in.string()));
     }
     return new Question(
-        model, new Actor(caller, team, roles), request, accept.isEmpty() ? null : accept);
+            model, new Actor(caller, team, roles), request, accept.isEmpty() ? null : accept)
+        .ofCall(call);
   }
 
   ModelVersion resolve(Catalog catalog, long asOf) {
@@ -123,7 +150,7 @@ public record Question(
       boolean unknownEntity,
       @Nullable String refusal) {
     return new Decision(
-        DecisionId.next(request.entity(), time),
+        DecisionId.ofAttempt(request.entity(), time, call),
         request.entity(),
         request.entities(),
         time,

@@ -59,6 +59,7 @@ public final class Scoring implements RouteGroup {
   private final ShardCall<byte[], byte[]> onAnyCopy;
   private final ShardCall<byte[], byte[]> atSharedInstant;
   private final OwnDisk ownDisk;
+  private final Interruptions interruptions = new Interruptions(System.nanoTime());
   private final Holders holders = new Holders();
   private final RecentCalls recentCalls = new RecentCalls();
   private final Forwarding forwarding;
@@ -85,6 +86,7 @@ public final class Scoring implements RouteGroup {
     this.log = log;
     this.disclosures = disclosures;
     ownDisk = calls.ownDisk();
+    timeline.subscribe(_ -> interruptions.lookAt(timeline));
     forwarding = new Forwarding(metrics);
     onAnyCopy =
         calls.cancellable(
@@ -128,9 +130,16 @@ public final class Scoring implements RouteGroup {
   private CompletableFuture<Response> respond(Request request) {
     String accept = request.header("accept");
     ScoreRequest body = ScoreRequest.read(request.body());
-    return score(
-            new Question(request.parameter("name"), request.actor(), body, accept), request.body())
+    Question question = new Question(request.parameter("name"), request.actor(), body, accept);
+    return score(question.ofCall(callOf(request)), request.body())
         .thenApply(answer -> Response.of(ScoreWriter.mediaTypeOf(answer), answer));
+  }
+
+  /** A node may run one request twice too, as when it confirms a denial. */
+  private static int callOf(Request request) {
+    return request.header("furrow-call-id") instanceof String id
+        ? id.hashCode() ^ Bytes.checksum(request.body())
+        : System.identityHashCode(request);
   }
 
   /**
@@ -199,8 +208,8 @@ public final class Scoring implements RouteGroup {
     return question.sharedInstant() == Times.NEVER ? onAnyCopy : atSharedInstant;
   }
 
-  private static byte[] encode(Question question, byte @Nullable [] body) {
-    byte[] encoded = question.encode(body);
+  private byte[] encode(Question question, byte @Nullable [] body) {
+    byte[] encoded = question.encode(body, timeline.catalog().cluster().level());
     return question.sharedInstant() == Times.NEVER
         ? encoded
         : new Bytes.Writer().sized(encoded).int64(question.sharedInstant()).toArray();
@@ -276,7 +285,10 @@ public final class Scoring implements RouteGroup {
 
   private CompletableFuture<byte[]> assess(Assessment assessment, Holder holder, Ticket ticket) {
     if (assessment.staleOnEveryNode() instanceof FurrowException stale) {
-      return Futures.refusal(stale);
+      boolean isOurs =
+          interruptions.explain(
+              System.nanoTime(), assessment.feeds().micros(), assessment.toleratedLag());
+      return Futures.refusal(isOurs ? Interruptions.blamedIn(stale).onEveryNode() : stale);
     }
     return evaluators
         .assess(assessment, ticket)

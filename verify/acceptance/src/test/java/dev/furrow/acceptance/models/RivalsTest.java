@@ -11,6 +11,9 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -188,6 +191,28 @@ class RivalsTest extends ModelFixture {
     }
 
     assertVerdict(watch("secret", "shadow: {}", REQUESTS), false, "100 of 100", "may not read");
+  }
+
+  @Test
+  void theAttemptsAtOneRequestCountOnce() throws Exception {
+    serve("hedged", PLAIN, WITH_INPUT);
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      for (int call = 0; call < REQUESTS; call++) {
+        Map<String, ?> inputs = call % 2 == 0 ? Map.of() : Map.of("term", 1);
+        byte[] body = Json.bytes(Map.of("entity", call / 10, "inputs", inputs));
+        for (String url : CLUSTER.nodes().urls()) {
+          http.send(
+              HttpRequest.newBuilder(URI.create(url + "/v1/models/hedged/score"))
+                  .header("Authorization", "Bearer " + CLUSTER.nodes().token())
+                  .header("Furrow-Call-Id", "call " + call)
+                  .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+                  .build(),
+              HttpResponse.BodyHandlers.discarding());
+        }
+      }
+    }
+
+    assertVerdict(watch("hedged", "shadow: {}", REQUESTS), false, "50 of 100");
   }
 
   @Test

@@ -1,0 +1,47 @@
+package dev.furrow.server.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.Times;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class InterruptionsTest {
+  private static final long SECOND = 1_000_000_000;
+
+  private final Interruptions seen = new Interruptions(0);
+
+  private void wellBetween(int from, int to, int liveNodes) {
+    IntStream.rangeClosed(from, to).forEach(second -> seen.noteWell(second * SECOND, liveNodes));
+  }
+
+  private boolean excusesAt(int now, int watermark) {
+    return seen.explain(now * SECOND, (now - watermark) * Times.SECOND, 5 * Times.SECOND);
+  }
+
+  @Test
+  void anOutageExcusesOnlyTheFeedsThatItStoppedAndNotForLong() {
+    wellBetween(0, 1_000, 1);
+    assertThat(excusesAt(1_000, 990)).isFalse();
+    assertThat(excusesAt(1_014, 999)).isTrue();
+
+    wellBetween(1_014, 1_022, 1);
+    assertThat(excusesAt(1_022, 999)).isTrue();
+    assertThat(excusesAt(1_022, 990)).as("stopped before").isFalse();
+    assertThat(excusesAt(1_022, 1_016)).as("stopped afterwards").isFalse();
+
+    wellBetween(1_023, 1_050, 1);
+    assertThat(excusesAt(1_050, 999)).as("never came back").isFalse();
+  }
+
+  @Test
+  void soDoARestartAndAFailover() {
+    wellBetween(0, 10, 1);
+    assertThat(excusesAt(10, -3_600)).isTrue();
+    assertThat(seen.explain(10 * SECOND, Long.MAX_VALUE, 0)).as("never delivered").isFalse();
+
+    wellBetween(11, 1_000, 3);
+    wellBetween(1_001, 1_003, 2);
+    assertThat(excusesAt(1_003, 996)).isTrue();
+  }
+}
