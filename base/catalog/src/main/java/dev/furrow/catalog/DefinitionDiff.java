@@ -195,7 +195,7 @@ public final class DefinitionDiff {
   }
 
   private void signOn() {
-    if (catalog.signOn() instanceof SignOn(var oidc, _)) {
+    if (catalog.signOn() instanceof SignOn(var oidc, _, _)) {
       put("issuer", oidc.issuer());
       put("audience", oidc.audience());
       oidc.groups().forEach((name, group) -> put("groups." + name, group));

@@ -6,12 +6,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
+import dev.furrow.core.Times;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's time, in which deadlines are set. This machine's wall clock may be wrong. */
@@ -71,13 +73,28 @@ final class ClusterTime {
 
   private record Answer(@Micros long time, @Nullable Integer slowdown) {}
 
+  private record Change(@Micros long acceptedAt) {}
+
   private final Dispatcher dispatcher;
+  private final AtomicLong lastChange = new AtomicLong();
   private volatile @Nullable Sample newest;
   private @Nullable CompletableFuture<Sample> refresh;
   private @Nullable CompletableFuture<Sample> survey;
 
   ClusterTime(Dispatcher dispatcher) {
     this.dispatcher = dispatcher;
+  }
+
+  void noteChange(Response answer) {
+    long acceptedAt = answer.as(Change.class).acceptedAt();
+    if (acceptedAt != Times.NEVER) {
+      lastChange.accumulateAndGet(acceptedAt, Math::max);
+    }
+  }
+
+  /** An older time would make a change give way to this client's own last one. */
+  long sentAt(Sample now) {
+    return Math.max(now.time(), lastChange.get());
   }
 
   /** A client that writes steadily never waits for this. */

@@ -83,12 +83,12 @@ final class Dispatcher implements AutoCloseable {
       change.start();
       return change.result;
     }
-    return call(request, timeout, request.isScore() ? keyOfScore() : Map.of(), null).result;
+    return call(request, timeout, request.isScore() ? newCallId() : Map.of(), null).result;
   }
 
   /** By this, gates and monitors count a score's hedges and retries as one request. */
-  private static Map<String, String> keyOfScore() {
-    return Map.of("idempotency-key", Long.toHexString(ThreadLocalRandom.current().nextLong()));
+  private static Map<String, String> newCallId() {
+    return Map.of("furrow-call-id", Long.toHexString(ThreadLocalRandom.current().nextLong()));
   }
 
   /** Has the change with this result try no more. It ends once it can no longer take effect. */

@@ -52,7 +52,7 @@ final class RegistryChange {
   }
 
   void start() {
-    attemptOnceTold(null);
+    attemptOnceTold(time.recent(), null);
   }
 
   void abandon() {
@@ -63,10 +63,9 @@ final class RegistryChange {
     }
   }
 
-  /** An older time would make this give way to the caller's own last change. */
-  private void attemptOnceTold(@Nullable URI node) {
-    time.survey()
-        .exceptionallyCompose(failure -> time.refresh())
+  private void attemptOnceTold(CompletableFuture<Sample> asked, @Nullable URI node) {
+    asked
+        .copy()
         .orTimeout(left(), NANOSECONDS)
         .whenComplete(
             (now, failure) -> {
@@ -89,7 +88,11 @@ final class RegistryChange {
     long deadline = now.timeIn(span);
     long began = System.nanoTime();
     Map<String, String> times =
-        Map.of("furrow-sent-at", Times.format(now.time()), Call.DEADLINE, Times.format(deadline));
+        Map.of(
+            "furrow-sent-at",
+            Times.format(time.sentAt(now)),
+            Call.DEADLINE,
+            Times.format(deadline));
     Call call = dispatcher.call(request, Duration.ofNanos(left()), times, node);
     latest = call;
     if (isAbandoned) {
@@ -105,7 +108,7 @@ final class RegistryChange {
             fail(FurrowException.of(failure));
           } else if (response.status() == ErrorCode.EXPIRED.httpStatus()) {
             allowFor(System.nanoTime() - began, span);
-            attemptOnceTold(response.node());
+            attemptOnceTold(time.refresh(), response.node());
           } else {
             answer(response);
           }
@@ -121,7 +124,13 @@ final class RegistryChange {
   }
 
   private void answer(Response response) {
-    if (response.succeeded() || response.status() == ErrorCode.REFUSED.httpStatus()) {
+    if (response.succeeded()) {
+      try {
+        time.noteChange(response);
+      } finally {
+        result.complete(response);
+      }
+    } else if (response.status() == ErrorCode.REFUSED.httpStatus()) {
       result.complete(response);
     } else if (isInDoubt && response.error().code().retryable()) {
       fail(response.error());

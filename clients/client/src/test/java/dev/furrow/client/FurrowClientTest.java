@@ -259,6 +259,27 @@ class FurrowClientTest {
   }
 
   @Test
+  void aLongChangeThatIsInterruptedCanNoLongerLand() {
+    FurrowClient client = client(config());
+    Thread caller = Thread.currentThread();
+    nodes.forEach(
+        node ->
+            node.answers =
+                request -> {
+                  caller.interrupt();
+                  return Reply.HANG_UP;
+                });
+    Request run = Request.post("/v1/models/risk/versions/1/gate-runs", Body.json(Map.of()));
+
+    FurrowException failure = failure(() -> client.send(run.withTimeout(Duration.ofHours(1))));
+
+    assertThat(Thread.interrupted()).isTrue();
+    long ended = Times.wallClock();
+    assertThat(received()).isNotEmpty().allMatch(sent -> Times.parse(sent.deadline()) <= ended);
+    assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void aChangeThatExpiredIsSentAgainUnderItsKey() {
     FurrowClient client = client(config());
     AtomicInteger attempts = new AtomicInteger();

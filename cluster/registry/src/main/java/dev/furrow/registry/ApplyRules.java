@@ -50,6 +50,7 @@ final class ApplyRules {
       requireKnownNames(deliberation, definitions, after);
     }
     ReaderRules.check(deliberation, after);
+    AddressRules.check(deliberation, after);
     Retirement.check(deliberation, after);
     List<ViewId> backfilling =
         definitions.views().stream()

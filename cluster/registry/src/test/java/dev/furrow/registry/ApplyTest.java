@@ -191,6 +191,7 @@ class ApplyTest {
         "kafka: {brokers: 'b:1', topic: t, properties: {sasl.password: '${secret:password}'}}";
     String view =
         "views: [{name: v, version: %d, team: %s, entity: e, time: t, features: {x: long}, feed: stream, watermark: caught_up, %s}]";
+    cluster.apply(view.formatted(1, "platform", stream).replace("name: v,", "name: vetted,"));
     cluster.run(writer, applying(SOURCE.formatted(stream)));
     cluster.run(writer, applying(view.formatted(1, "platform", stream)));
 

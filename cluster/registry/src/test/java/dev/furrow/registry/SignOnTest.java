@@ -118,7 +118,9 @@ class SignOnTest {
   @Test
   void anAuthorWithATokenIsStillTheAuthorOnceSignedOn() {
     cluster.apply(gate("recorded: [review]"));
+    cluster.apply(OFF);
     cluster.run(cluster.token("ann", "cards", Role.MODEL_OWNER), REGISTER);
+    cluster.apply(OIDC);
     Actor ann = signOn("ann", cluster.catalog());
 
     assertThat(cluster.submit(ann, null, Harness.passing(1, "review")).result())
