@@ -1,17 +1,26 @@
 # A purge changed marks
 
-**Found by** testers (models). **Partly fixed.**
+**Found by** testers (models).
 
-| Case | State |
+**How it showed.** Copies differed in `unknown_entity` after a load, retraction or revert among expired rows, and one gave a view's value where another gave 410.
+In a source from 0.3.0, purging one key took `degraded` off another. A reject's mark from before an erasure counted until the purge took it.
+
+**Cause.** Reads saw expired rows until their copy removed them. Whether a source had ever had a change was read from notes that an erasure can take.
+
+**Fix.** A purge's entry commits a `Cutoff`. One function, `Expiry`, turns the cutoffs into a note for each entity, and reads see only that and the rows which it leaves.
+The purge stores the note, and a copy that has not purged works it out. A store's `PurgeMark` keeps each source's first change. A read skips the rejects' marks that a purge will take.
+
+| Failed attempt | Why |
 |---|---|
-| A load hides all of an entity's expired events, and copies differ in `unknown_entity` | Fixed where one load reaches from the first of them to the horizon: the note is held against later loads. |
-| A reject's mark from before an erasure counted until the purge took it | Fixed. A read skips the marks that the purge will take. |
-| Any other later load, retraction or revert that decides whether any expired row stands | **Open.** A copy that has purged goes by how they stood. |
-| Purging one key changes other keys' marks in a source from 0.3.0; a change feed's `moved` notes over expired rows | **Open,** and not tried. Both are known only by reading. |
+| A note with one time since which the entity was known, held against later loads | Copies still differed after any other change, and replays got 410. It was patched three times. |
+| An entity is unknown before its first row was accepted | Training simulates later imports. `StoreModelTest` found that. |
+| Noting only patches as what a revert can undo | A source's loads can be reverted too. `ExpiredTopicsTest` showed rows that did not come back. |
 
-**Why the third is open.** Once the rows are gone, no copy can tell whether a retraction names the last of them. A 410 would be right, but would let another team's retention refuse live scores.
-The cure is a rule that needs no rows: before the horizon of its instant, a row counts if it was ever accepted. That takes a history of horizons, which the catalog does not keep.
+**Not chosen.** Counting every expired row that was ever accepted: a key that only a reverted load had would become known. Keeping rows without their values: a retention would free little.
 
-**A slip.** The first fix called an entity unknown before its first row was accepted, even where training simulates a later import. `StoreModelTest` found that.
+**Left.** Copies that had ended different purges under 0.4.0 keep what each noted then. A change feed's `moved` notes over expired rows were not examined.
 
-**Tests.** `ExpiredEntitiesTest`, with one case that is expected to fail, and `RejectEffectTest`.
+**Tests.** `UnpurgedTwinTest` and `ExpiredTopicsTest` demand equal answers, refusals included, of copies that purge and that don't. `ExpiredEntitiesTest`, `ChangeFeedTest` and `RejectEffectTest` have the cases.
+
+**Cost.** It takes level 5, and no retention removes bytes below that. The catalog grows by a cutoff for each table and purge. A note has two rows where it had one.
+Each read of a view asks the catalog for cutoffs. While a copy is behind a purge, a dormant entity's read makes a second search, and one whose old rows were withdrawn reads them.

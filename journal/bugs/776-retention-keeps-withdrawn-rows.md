@@ -8,8 +8,10 @@
 
 **Fix.** The note says that none of its rows stood, so `missing` is still answered, unless a revert may have brought one back.
 
-**Left.** An entity that has no later row keeps its retracted ones. Files are purged one at a time, so a retraction may go before its row, and live scores would get 410 meanwhile.
-Keys that never show `purged`, and an alert on a purge's age, were not tried.
+At first an entity with no later row kept its retracted ones, since a retraction could leave its file before its row. Reads now [see no expired row](709-purge-changes-marks.md), so those go too.
+
+**Left.** Withdrawn rows that are dated from an entity's last standing row on stay until a later row passes the horizon. One bound on event times can't leave that row out.
+A key in the report of a load from before 0.4.0 never shows `purged`, which is true: that takes rewriting the annex and the registry's log, and was not tried. `FurrowErasureNotPurged` alerts on it, as on any erasure that waits for 26 days.
 
 **Tests.** `ExpiredEntitiesTest` and `UnpurgedTwinTest`.
 

@@ -30,6 +30,7 @@ import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
+import dev.furrow.core.Cutoff;
 import dev.furrow.core.ErasedKeys;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Erasure;
@@ -102,6 +103,7 @@ public final class Catalog {
   private final @Nullable NightlyRun nightlyRun;
   private final Restores restores;
   private final Purges purges;
+  final Cutoffs cutoffs;
   private final @Nullable ArchiveSettings archive;
   private final Splits splits;
   private final @Nullable ShardMap shardMap;
@@ -134,6 +136,7 @@ public final class Catalog {
     nightlyRun = null;
     restores = Restores.NONE;
     purges = Purges.NONE;
+    cutoffs = Cutoffs.NONE;
     archive = null;
     splits = Splits.NONE;
     shardMap = null;
@@ -167,6 +170,7 @@ public final class Catalog {
     nightlyRun = draft.nightlyRun;
     restores = draft.restores;
     purges = draft.purges;
+    cutoffs = draft.cutoffs;
     archive = draft.archive;
     splits = draft.splits;
     shardMap = cluster == null ? null : new ShardMap(cluster.shards(), splits.done());
@@ -228,6 +232,7 @@ public final class Catalog {
     if (!purges.equals(Purges.NONE)) {
       all.add(new Change.PutPurges(purges));
     }
+    all.addAll(cutoffs.asChanges());
     audit.pages().forEach(page -> all.add(new Change.AnnexAudit(page)));
     audit().forEach(entry -> all.add(new Change.AddAudit(entry)));
     return all;
@@ -713,6 +718,11 @@ public final class Catalog {
 
   public Purges purges() {
     return purges;
+  }
+
+  /** What purges have taken, or will take, of a table for its retention; oldest first. */
+  public List<Cutoff> cutoffs(int tableId) {
+    return cutoffs.of(tableId);
   }
 
   public ErasedKeys erasures() {

@@ -60,6 +60,7 @@ final class CatalogDraft {
   @Nullable ArchiveSettings archive;
   Splits splits;
   Purges purges;
+  Cutoffs cutoffs;
   AuditLog audit;
   ChunkedList<Erasure> erasures;
   private int firstChangedErasure;
@@ -106,6 +107,7 @@ final class CatalogDraft {
     retentions = base.retentions.edit();
     audit = base.audit;
     purges = base.purges();
+    cutoffs = base.cutoffs;
     erasures = base.erasures;
     firstChangedErasure = erasures.size();
     gaps = base.gaps.edit();
@@ -160,6 +162,7 @@ final class CatalogDraft {
       case Change.PutReaders(var all) -> readers = all;
       case Change.PutNightlyRun(var run) -> nightlyRun = run;
       case Change.PutPurges(var all) -> purges = all;
+      case Change.AddCutoff(int tableId, var cutoff) -> cutoffs = cutoffs.with(tableId, cutoff);
       case Change.PutRestores(var all) -> restores = all;
       case Change.PutArchive(var settings) -> archive = settings;
       case Change.AddErasure(var erasure) -> put(erasure);

@@ -26,6 +26,7 @@ import dev.furrow.catalog.tables.Retention;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.catalog.views.View;
+import dev.furrow.core.Cutoff;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.backup.ArchiveSettings;
 import java.util.List;
@@ -98,6 +99,8 @@ public sealed interface Change {
   record AddErasure(Erasure erasure) implements Change {}
 
   record PutPurges(Purges purges) implements Change {}
+
+  record AddCutoff(int tableId, Cutoff cutoff) implements Change {}
 
   record AddAudit(AuditEntry entry) implements Change {}
 

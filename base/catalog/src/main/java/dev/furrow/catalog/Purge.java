@@ -1,5 +1,6 @@
 package dev.furrow.catalog;
 
+import dev.furrow.core.Cutoff;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One batch of erased and expired rows on its way out of all files.
  *
- * @param instant names it. It removes no row that was accepted later.
+ * @param instant names it. It erases no row that was accepted later.
  * @param through it is for the erasures up to this time
  * @param holds those of them that it can't finish
  * @param horizons by table, the event time before which it removes what a retention has ended
@@ -42,6 +43,15 @@ public record Purge(
 
   public long horizon(int tableId) {
     return horizons.getOrDefault(tableId, Times.BEGINNING);
+  }
+
+  /** Its cutoffs count from the entry that began it, which is a little after its instant. */
+  public long lastInstantIn(Catalog catalog) {
+    return horizons.keySet().stream()
+        .flatMap(tableId -> catalog.cutoffs(tableId).stream())
+        .filter(cutoff -> cutoff.purge() <= instant)
+        .mapToLong(Cutoff::instant)
+        .reduce(instant, Math::max);
   }
 
   /** Whether it is later than another, and removes all that that one does. */

@@ -202,7 +202,7 @@ final class RetentionRules {
     LoadState state = load.state();
     if (catalog.table(load.tableId()).kind() != Table.Kind.SOURCE
         && state.ownsRange()
-        && state.publishedAt() <= purge.instant()
+        && state.publishedAt() <= purge.lastInstantIn(catalog)
         && state.range().from() <= purge.horizon(load.tableId())
         && purge.horizons().containsKey(load.tableId())) {
       throw FurrowException.refused(

@@ -139,8 +139,7 @@ final class Rules {
               : recall.refusal().exception();
       case Command.Erase erase -> ErasureRules.erase(deliberation, erase);
       case Command.BoundErasure bound -> ErasureRules.bound(deliberation, bound);
-      case Command.BeginPurge(var purge) ->
-          ErasureRules.movePurges(deliberation, all -> all.begin(purge));
+      case Command.BeginPurge(var purge) -> PurgeRules.begin(deliberation, purge);
       case Command.NodesPurged(long instant) ->
           ErasureRules.movePurges(deliberation, all -> all.leaveNodes(instant, deliberation.time));
       case Command.FinishPurge(long instant) ->

@@ -16,9 +16,6 @@ import dev.furrow.features.NaiveAggregate.End;
 import dev.furrow.features.NaiveAggregate.Event;
 import dev.furrow.features.fold.LiveFold;
 import dev.furrow.registry.Command;
-import dev.furrow.store.Cutoff;
-import dev.furrow.store.LocalNeed;
-import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.engine.Reader;
 import java.io.File;
 import java.nio.file.Path;
@@ -339,15 +336,8 @@ class EvaluatorModelTest {
         disturb();
         long horizon = shard.catalog().horizon(tableId);
         if (step % 4 == 0) {
-          Map<Integer, Cutoff> cutoffs = Map.of(tableId, new Cutoff(horizon, false, 0));
-          shard.store.purge(
-              new PurgeOrder(
-                  shard.now(),
-                  _ -> null,
-                  cutoffs,
-                  _ -> LocalNeed.EVERYTHING,
-                  _ -> false,
-                  shard::summarise));
+          shard.beginPurge(Map.of(tableId, horizon));
+          shard.purge(_ -> null, shard::summarise);
           checkRetained(unaware, horizon, first, first);
         }
         checkRetained(shard.catalog(), horizon, shard.now(), shard.now());

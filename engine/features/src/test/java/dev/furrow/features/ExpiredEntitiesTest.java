@@ -15,12 +15,8 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.registry.Command;
-import dev.furrow.store.Cutoff;
-import dev.furrow.store.LocalNeed;
-import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Removal;
 import dev.furrow.store.Sight;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +52,7 @@ class ExpiredEntitiesTest {
     shard.publishLoad(staged);
     shard.advanceTo(START + 7 * DAY);
 
-    shard.store.purge(order());
+    purge();
 
     assertThat(files()).contains("" + OTHER).doesNotContain("" + KEY);
   }
@@ -73,7 +69,7 @@ class ExpiredEntitiesTest {
           "bureau@v1", LoadState.Kind.LOAD, new TimeRange(OLD, OLD + DAY), null, row(OTHER, OLD));
     }
 
-    shard.store.purge(order());
+    purge();
 
     List<Long> times = new ArrayList<>();
     shard.store.history(
@@ -90,13 +86,12 @@ class ExpiredEntitiesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the retracted row")
   void evenIfItWasItsEntitysOnlyRow() {
     open(folder);
     long before = shard.stream("bureau@v1", row(KEY, OLD));
     write("bureau@v1", new Row(1).entity(EntityKey.of(KEY)).time(OLD).retract());
 
-    shard.store.purge(order());
+    purge();
 
     List<Long> times = new ArrayList<>();
     Sight sight = Sight.at(before, shard.catalog()::loadStates);
@@ -114,13 +109,13 @@ class ExpiredEntitiesTest {
     open(folder);
     shard.stream("bureau@v1", row(KEY, OLD) + row(KEY, START - DAY));
     long patch = patch(retracted(row(KEY, OLD)));
-    shard.store.purge(order());
+    purge();
     shard.submit(new Command.RevertLoad(patch, null));
     shard.stream("bureau@v1", retracted(row(KEY, START - DAY)));
     long then = shard.advanceTo(START + 7 * DAY);
     shard.stream("bureau@v1", row(KEY, START));
 
-    shard.store.purge(order());
+    purge();
 
     assertThatThrownBy(() -> shard.read(shard.plan("bureau@v1:score"), KEY, then, then))
         .hasMessageContaining("retention");
@@ -133,7 +128,7 @@ class ExpiredEntitiesTest {
     shard.stream("bureau@v1", row(KEY, OLD));
     long anothers = patch(row(OTHER, OLD));
     shard.load("bureau@v1", LoadState.Kind.LOAD, new TimeRange(OLD, START), null, row(OTHER, OLD));
-    shard.store.purge(order());
+    purge();
 
     if (isPatchedBack) {
       patch(row(KEY, OLD + DAY));
@@ -146,13 +141,12 @@ class ExpiredEntitiesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "after another's patch is reverted")
   void norDoesOneThatWasRetracted() {
     open(folder);
     long anothers = patch(row(OTHER, OLD));
     shard.stream("bureau@v1", row(KEY, OLD) + row(KEY, START - DAY));
     shard.stream("bureau@v1", retracted(row(KEY, OLD)));
-    shard.store.purge(order());
+    purge();
     shard.stream("bureau@v1", retracted(row(KEY, START - DAY)));
     Plan score = shard.plan("bureau@v1:score");
     assertThat(Shard.shown(shard.readWaiting(score, KEY))).containsExactly("missing");
@@ -169,7 +163,7 @@ class ExpiredEntitiesTest {
     open(folder);
     shard.stream("bureau@v1", row(KEY, OLD) + row(KEY, START - DAY));
     patch(retracted(row(KEY, OLD)));
-    shard.store.purge(order());
+    purge();
 
     long then = shard.stream("bureau@v1", row(KEY, OLD));
 
@@ -201,7 +195,7 @@ class ExpiredEntitiesTest {
   void aViewWhoseValueIsGoneStillKnowsItsEntity() {
     open(folder);
     shard.stream("bureau@v1", row(KEY, OLD) + row(KEY, OLD + DAY));
-    shard.store.purge(order());
+    purge();
     write("bureau@v1", new Row(1).entity(EntityKey.of(KEY)).time(OLD + DAY).retract());
 
     assertThatThrownBy(() -> shard.readWaiting(shard.plan("bureau@v1:score"), KEY))
@@ -210,14 +204,15 @@ class ExpiredEntitiesTest {
   }
 
   @Test
-  void aTableWhoseAnswerIsGoneDoesNotHideAnEntityThatAnotherHas() {
+  void aReplayKnowsAnEntityWhoseRowsWereWithdrawnLater() {
     open(folder);
     long alone = shard.stream("taps", row(KEY, OLD));
     long inBoth = shard.stream("profile@v1", row(KEY, START));
     shard.load("taps", LoadState.Kind.LOAD, new TimeRange(OLD, START), null, row(OTHER, OLD));
-    shard.store.purge(order());
+    purge();
 
-    assertThatThrownBy(() -> wasKnown(alone)).hasMessageContaining("retention");
+    assertThat(wasKnown(alone - 1)).isFalse();
+    assertThat(wasKnown(alone)).isTrue();
     assertThat(wasKnown(inBoth)).isTrue();
   }
 
@@ -228,7 +223,6 @@ class ExpiredEntitiesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "on the copy that purged first")
   void andOnOneWhoseLoadEndsBeforeTheHorizon() {
     assertCopiesAgreeUnderALoadTo(OLD + DAY);
   }
@@ -245,7 +239,7 @@ class ExpiredEntitiesTest {
     open(folder.resolve("purged-" + hasPurged));
     shard.stream("taps", row(KEY, OLD));
     if (hasPurged) {
-      shard.store.purge(order());
+      purge();
     }
     shard.load("taps", LoadState.Kind.LOAD, new TimeRange(OLD, end), null, row(OTHER, OLD));
     return isKnown();
@@ -276,7 +270,7 @@ class ExpiredEntitiesTest {
   }
 
   /** It takes what is erased, and what is over three days old. */
-  private PurgeOrder order() {
+  private void purge() {
     long now = shard.now();
     Removal erased =
         table ->
@@ -286,13 +280,13 @@ class ExpiredEntitiesTest {
                         shard.catalog().erased(table).erasedAt(entity, now),
                         row.eventTime(),
                         row.acceptedAt());
-    Map<Integer, Cutoff> cutoffs =
+    shard.beginPurge(
         Map.of(
             shard.catalog().table("taps").id(),
-            new Cutoff(now - 3 * DAY, false, Times.BEGINNING),
+            now - 3 * DAY,
             shard.catalog().table("bureau@v1").id(),
-            new Cutoff(now - 3 * DAY, true, Times.BEGINNING));
-    return new PurgeOrder(now, erased, cutoffs, _ -> LocalNeed.EVERYTHING, _ -> false, () -> {});
+            now - 3 * DAY));
+    shard.purge(erased, () -> {});
   }
 
   private void write(String table, Row row) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClusterRecord;
+import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.parse.DefinitionParser;
@@ -34,7 +35,10 @@ import dev.furrow.registry.Registry;
 import dev.furrow.registry.RestorePlan;
 import dev.furrow.registry.Result;
 import dev.furrow.store.Loads;
+import dev.furrow.store.LocalNeed;
 import dev.furrow.store.NotResidentException;
+import dev.furrow.store.PurgeOrder;
+import dev.furrow.store.Removal;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.block.Vectors;
 import dev.furrow.store.bytes.ArchiveCache;
@@ -46,6 +50,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
@@ -191,6 +196,24 @@ final class Shard implements AutoCloseable {
     return now();
   }
 
+  Purge beginPurge(Map<Integer, Long> horizons) {
+    Purge purge = new Purge(now(), now(), List.of(), horizons, Times.NEVER);
+    submit(new Command.BeginPurge(purge));
+    return purge;
+  }
+
+  void purge(Removal removal, Runnable renewSummaries) {
+    Purge purge = catalog.purges().latest();
+    store.purge(
+        new PurgeOrder(
+            purge.instant(),
+            removal,
+            purge.horizons(),
+            _ -> LocalNeed.EVERYTHING,
+            _ -> false,
+            renewSummaries));
+  }
+
   long erase(String type, long key) {
     submit(Command.Erase.of(catalog.cluster(), type, EntityKey.of(key), "asked", 0));
     long erasedAt = now();
@@ -331,7 +354,10 @@ final class Shard implements AutoCloseable {
 
   private void open() {
     Loads loads =
-        Loads.withErased(table -> catalog.loadStates(table), table -> catalog.erased(table));
+        Loads.withRemovals(
+            table -> catalog.loadStates(table),
+            table -> catalog.erased(table),
+            table -> catalog.cutoffs(table));
     store = storage.open(folder, loads, Throwable::printStackTrace);
   }
 }

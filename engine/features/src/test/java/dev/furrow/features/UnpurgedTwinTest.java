@@ -12,12 +12,11 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
-import dev.furrow.store.Cutoff;
-import dev.furrow.store.LocalNeed;
-import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Sight;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -30,9 +29,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** One history goes to a copy that purges for a retention, and to one that never does. */
+/**
+ * One history goes to three copies, which carry out all, some and none of its purges, and to a
+ * cluster without a retention.
+ */
 class UnpurgedTwinTest {
-  private static final int ENTITIES = 8;
+  private static final int ENTITIES = 5;
   private static final String VIEW = "bureau@v1";
   private static final String SOURCE = "taps";
   private static final String GONE = "gone";
@@ -40,15 +42,20 @@ class UnpurgedTwinTest {
   @TempDir private Path folder;
   @AutoClose private Shard twin;
   @AutoClose private Shard purged;
+  @AutoClose private Shard late;
+  @AutoClose private Shard whole;
+  private final Map<String, String> given = new HashMap<>();
   private SplittableRandom random;
   private final List<Long> instants = new ArrayList<>();
+  private final List<String> written = new ArrayList<>();
   private final List<Long> revertible = new ArrayList<>();
 
-  /** In days before the start. Once rows have gone, no change names their times. */
-  private int oldestChanged = 30;
+  /** In days before the start. */
+  private int oldestChanged = 12;
 
   static IntStream seeds() {
-    return IntStream.rangeClosed(1, Integer.getInteger("furrow.seeds", 30));
+    return IntStream.rangeClosed(
+        Integer.getInteger("furrow.firstSeed", 1), Integer.getInteger("furrow.seeds", 20));
   }
 
   @ParameterizedTest
@@ -57,17 +64,24 @@ class UnpurgedTwinTest {
     random = new SplittableRandom(seed);
     twin = new Shard(folder.resolve("twin"));
     purged = new Shard(folder.resolve("purged"));
-    both(UnpurgedTwinTest::define);
-    boolean onlyAdds = seed % 2 == 0;
-    String table = seed % 4 < 2 ? VIEW : SOURCE;
+    late = new Shard(folder.resolve("late"));
+    whole = new Shard(folder.resolve("whole"));
+    each(UnpurgedTwinTest::define);
+    boolean sparesExpired = seed % 5 == 0;
+    String table = seed % 3 == 0 ? SOURCE : VIEW;
 
-    for (int horizon : List.of(15, 10, 5)) {
+    for (int horizon : List.of(8, 6, 6, 3)) {
       for (int step = 0; step < 6; step++) {
-        change(table, onlyAdds ? random.nextInt(3) : random.nextInt(6));
+        change(table, random.nextInt(8));
       }
+      compare(sparesExpired);
       purge(START - horizon * DAY - HOUR);
-      oldestChanged = horizon;
-      compare(onlyAdds);
+      oldestChanged = sparesExpired ? horizon : oldestChanged;
+      if (sparesExpired) {
+        revertible.clear();
+        written.clear();
+      }
+      compare(sparesExpired);
     }
   }
 
@@ -88,27 +102,54 @@ class UnpurgedTwinTest {
     int to = random.nextInt(from);
     String rows =
         IntStream.range(0, 3)
-            .mapToObj(_ -> row(random.nextInt(to + 1, from + 1), kind == 3))
+            .mapToObj(
+                _ -> row(random.nextInt(to + 1, from + 1), kind == 3 || random.nextInt(4) == 0))
             .collect(Collectors.joining());
+    written.addAll(rows.lines().toList());
     switch (kind) {
       case 2 -> load(table, LoadState.Kind.PATCH, TimeRange.ALL, rows);
-      case 4 ->
+      case 4, 6 ->
           load(
               table,
-              LoadState.Kind.LOAD,
+              kind == 4 ? LoadState.Kind.LOAD : LoadState.Kind.IMPORT,
               new TimeRange(START - from * DAY, START - to * DAY),
-              rows);
+              rows.replace("true", "false"));
+      case 7 -> retractAllOfOne(table);
       case 5 -> {
         if (!revertible.isEmpty()) {
           long id = revertible.remove(random.nextInt(revertible.size()));
-          both(shard -> shard.submit(new Command.RevertLoad(id, null)));
+          try {
+            each(shard -> shard.submit(new Command.RevertLoad(id, null)));
+          } catch (FurrowException e) {
+            assertThat(e).hasMessageContaining("deleted rows beneath it");
+            long next = twin.now() + 10;
+            each(shard -> shard.advanceTo(next));
+          }
         }
       }
       case 3 -> {
-        both(shard -> shard.stream(table, rows.replace("true", "false")));
-        both(shard -> shard.stream(table, rows));
+        each(shard -> shard.stream(table, rows.replace("true", "false")));
+        each(shard -> shard.stream(table, rows));
       }
-      default -> both(shard -> shard.stream(table, rows));
+      default -> each(shard -> shard.stream(table, rows));
+    }
+  }
+
+  private void retractAllOfOne(String table) {
+    String prefix = "{\"borrower\":%d,".formatted(random.nextInt(ENTITIES));
+    String rows =
+        written.stream()
+            .filter(row -> row.startsWith(prefix))
+            .map(row -> row.replaceAll("\"score.*", "\"_deleted\":true}"))
+            .distinct()
+            .collect(Collectors.joining("\n"));
+    if (rows.isEmpty()) {
+      return;
+    }
+    if (random.nextBoolean()) {
+      load(table, LoadState.Kind.PATCH, TimeRange.ALL, rows);
+    } else {
+      each(shard -> shard.stream(table, rows));
     }
   }
 
@@ -122,51 +163,75 @@ class UnpurgedTwinTest {
   }
 
   private void load(String table, LoadState.Kind kind, TimeRange range, String rows) {
-    both(shard -> shard.load(table, kind, range, null, rows));
+    Duration delay = kind == LoadState.Kind.IMPORT ? Duration.ZERO : null;
+    each(shard -> shard.load(table, kind, range, delay, rows));
     revertible.add(twin.catalog().loads().getLast().id());
   }
 
   private void purge(long before) {
-    Map<Integer, Cutoff> cutoffs =
-        Map.of(
-            twin.catalog().table(SOURCE).id(), new Cutoff(before, false, Times.BEGINNING),
-            twin.catalog().table(VIEW).id(), new Cutoff(before, true, Times.BEGINNING));
-    purged.store.purge(
-        new PurgeOrder(
-            purged.now(),
-            _ -> _ -> null,
-            cutoffs,
-            _ -> LocalNeed.EVERYTHING,
-            _ -> false,
-            () -> {}));
-    revertible.clear();
+    Map<Integer, Long> horizons =
+        Map.of(twin.catalog().table(SOURCE).id(), before, twin.catalog().table(VIEW).id(), before);
+    List<String> live = liveValues(purged);
+    each(shard -> shard.beginPurge(shard.equals(whole) ? Map.of() : horizons));
+    purged.purge(_ -> null, () -> {});
+    assertThat(liveValues(purged)).as("live values after a purge").isEqualTo(live);
+    if (random.nextInt(3) == 0) {
+      late.purge(_ -> null, () -> {});
+    }
   }
 
   /**
-   * @param onlyAdds whether each entity has been known ever since its first row
+   * @param sparesExpired whether no change has named the time of a row that had expired
    */
-  private void compare(boolean onlyAdds) {
+  private void compare(boolean sparesExpired) {
     for (long asOf : instants) {
       for (int entity = 0; entity < ENTITIES; entity++) {
         String where = "of %d at %s".formatted(entity, Times.format(asOf));
-        String value = value(purged, entity, asOf);
-        assertThat(value).as("the value " + where).isIn(value(twin, entity, asOf), GONE);
+        Answers answers = Answers.of(purged, entity, asOf);
+        assertThat(Answers.of(twin, entity, asOf)).as("unpurged, " + where).isEqualTo(answers);
+        assertThat(Answers.of(late, entity, asOf)).as("purged late, " + where).isEqualTo(answers);
 
-        // A portfolio refuses the row of a key whose value is gone.
-        boolean isListed = isListed(twin, entity, asOf);
-        assertThat(isListed(purged, entity, asOf))
-            .as("the listing " + where)
-            .isIn(isListed, isListed || (!onlyAdds && value.equals(GONE)));
-
-        String isKnown = isKnown(twin, entity, asOf);
-        assertThat(isKnown(purged, entity, asOf))
-            .as("the knowledge " + where)
-            .isIn(isKnown, onlyAdds || asOf == instants.getLast() ? isKnown : GONE);
+        Answers truth = Answers.of(whole, entity, asOf);
+        assertThat(answers.value).as("the value " + where).isIn(truth.value, GONE);
+        assertThat(answers.simulated).as("the training " + where).isIn(truth.simulated, GONE);
+        given.putIfAbsent(where, sparesExpired ? truth.presence : answers.presence);
+        assertThat(answers.presence)
+            .as("the presence " + where)
+            .isEqualTo(given.get(where))
+            .doesNotContain(GONE);
+        if (truth.presence.startsWith("listed")) {
+          assertThat(answers.presence).as("the portfolio " + where).startsWith("listed");
+        }
       }
     }
   }
 
-  private static String value(Shard shard, int entity, long asOf) {
+  private record Answers(String value, String simulated, String presence) {
+    static Answers of(Shard shard, int entity, long asOf) {
+      return new Answers(
+          valueOf(shard, entity, asOf),
+          simulatedOf(shard, entity, asOf),
+          (isListed(shard, entity, asOf) ? "listed, " : "")
+              + "known: "
+              + isKnown(shard, entity, asOf));
+    }
+  }
+
+  private static String simulatedOf(Shard shard, int entity, long asOf) {
+    Sight sight = Sight.simulated(asOf, shard.now(), shard.catalog()::loadStates, Sight.NO_BATCH);
+    int view = shard.catalog().table(VIEW).id();
+    return unlessGone(
+        () ->
+            String.valueOf(shard.store.latest(view, EntityKey.of(entity), START - 3 * DAY, sight)));
+  }
+
+  private static List<String> liveValues(Shard shard) {
+    return IntStream.range(0, ENTITIES)
+        .mapToObj(entity -> valueOf(shard, entity, shard.now()))
+        .toList();
+  }
+
+  private static String valueOf(Shard shard, int entity, long asOf) {
     return unlessGone(
         () -> Shard.shown(shard.read(shard.plan(VIEW + ":score"), entity, asOf, asOf)));
   }
@@ -198,8 +263,8 @@ class UnpurgedTwinTest {
     }
   }
 
-  private void both(Consumer<Shard> step) {
-    List.of(twin, purged).forEach(step);
+  private void each(Consumer<Shard> step) {
+    List.of(twin, purged, late, whole).forEach(step);
     instants.add(twin.now());
   }
 }

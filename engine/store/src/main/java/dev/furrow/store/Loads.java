@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.core.Cutoff;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.LoadState;
 import java.util.List;
@@ -21,8 +22,14 @@ public interface Loads {
     return ErasedRows.NONE;
   }
 
-  /** For a store that has erasures too. */
-  static Loads withErased(Loads loads, IntFunction<ErasedRows> erased) {
+  /** All that the node knows of, oldest first. They too only grow. */
+  default List<Cutoff> cutoffs(int tableId) {
+    return List.of();
+  }
+
+  /** For a store that has erasures and retentions too. */
+  static Loads withRemovals(
+      Loads loads, IntFunction<ErasedRows> erased, IntFunction<List<Cutoff>> cutoffs) {
     return new Loads() {
       @Override
       public List<LoadState> of(int tableId) {
@@ -32,6 +39,11 @@ public interface Loads {
       @Override
       public ErasedRows erased(int tableId) {
         return erased.apply(tableId);
+      }
+
+      @Override
+      public List<Cutoff> cutoffs(int tableId) {
+        return cutoffs.apply(tableId);
       }
     };
   }

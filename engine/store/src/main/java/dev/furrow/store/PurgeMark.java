@@ -2,6 +2,7 @@ package dev.furrow.store;
 
 import dev.furrow.core.Bytes;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -10,23 +11,34 @@ import java.util.TreeMap;
  * their marks are equal and {@linkplain #isSettled settled}.
  *
  * @param horizons by table, the event time before which their rows may differ even so
+ * @param firstChanges by source, when it first had a change, whose note a purge may have taken
  */
-public record PurgeMark(long begun, long ended, Map<Integer, Long> horizons) {
-  public static final PurgeMark NONE = new PurgeMark(0, 0, Map.of());
+public record PurgeMark(
+    long begun, long ended, Map<Integer, Long> horizons, Map<Integer, Long> firstChanges) {
+  public static final PurgeMark NONE = new PurgeMark(0, 0, Map.of(), Map.of());
 
   public static PurgeMark read(Bytes.Reader in) {
     long begun = in.varint();
     long ended = in.varint();
-    Map<Integer, Long> horizons = new HashMap<>();
-    for (int left = in.count(); left > 0; left--) {
-      horizons.put(in.int32(), in.int64());
-    }
-    return new PurgeMark(begun, ended, horizons);
+    Map<Integer, Long> horizons = readTimes(in);
+    return new PurgeMark(begun, ended, horizons, in.remaining() > 0 ? readTimes(in) : Map.of());
   }
 
+  private static Map<Integer, Long> readTimes(Bytes.Reader in) {
+    Map<Integer, Long> times = new HashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      times.put(in.int32(), in.int64());
+    }
+    return times;
+  }
+
+  /** It ends a manifest, and release 0.4.0 reads no further than the horizons. */
   public void write(Bytes.Writer out) {
-    out.varint(begun).varint(ended).varint(horizons.size());
-    new TreeMap<>(horizons).forEach((tableId, horizon) -> out.int32(tableId).int64(horizon));
+    out.varint(begun).varint(ended);
+    for (Map<Integer, Long> times : List.of(horizons, firstChanges)) {
+      out.varint(times.size());
+      new TreeMap<>(times).forEach((tableId, time) -> out.int32(tableId).int64(time));
+    }
   }
 
   public boolean isSettled() {

@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.core.Times;
 import java.util.function.LongPredicate;
 
 /**
@@ -13,6 +14,8 @@ import java.util.function.LongPredicate;
  *     import's, as the stream's do
  * @param beforeUpgrade whether the rule from before release 0.3.0 holds: a simulated import hides
  *     all rows of an older one, and is hidden even by a load that the older one had replaced
+ * @param expiredBefore it sees no row from before this event time
+ * @param expiredBy that was accepted, or published, by this time
  */
 public record Sight(
     long acceptedBy,
@@ -20,7 +23,9 @@ public record Sight(
     Loads loads,
     boolean seesEchoes,
     LongPredicate givesWay,
-    boolean beforeUpgrade) {
+    boolean beforeUpgrade,
+    long expiredBefore,
+    long expiredBy) {
   public static final LongPredicate NO_BATCH = _ -> false;
 
   public Sight {
@@ -31,7 +36,7 @@ public record Sight(
 
   /** What serving saw at an acceptance time. */
   public static Sight at(long acceptedBy, Loads loads) {
-    return new Sight(acceptedBy, acceptedBy, loads, true, NO_BATCH, false);
+    return new Sight(acceptedBy, acceptedBy, loads, true, NO_BATCH, false, Times.BEGINNING, 0);
   }
 
   /**
@@ -40,16 +45,22 @@ public record Sight(
    */
   public static Sight simulated(
       long acceptedBy, long snapshot, Loads loads, LongPredicate givesWay) {
-    return new Sight(acceptedBy, snapshot, loads, true, givesWay, false);
+    return new Sight(acceptedBy, snapshot, loads, true, givesWay, false, Times.BEGINNING, 0);
   }
 
   /** The same for a snapshot from before release 0.3.0, whose training sets never change. */
   public static Sight simulatedBeforeUpgrade(long acceptedBy, long snapshot, Loads loads) {
-    return new Sight(acceptedBy, snapshot, loads, true, NO_BATCH, true);
+    return new Sight(acceptedBy, snapshot, loads, true, NO_BATCH, true, Times.BEGINNING, 0);
   }
 
   /** For a read that wants the same values, but no acceptance times. */
   public Sight withoutEchoes() {
-    return new Sight(acceptedBy, importsBy, loads, false, givesWay, beforeUpgrade);
+    return new Sight(
+        acceptedBy, importsBy, loads, false, givesWay, beforeUpgrade, expiredBefore, expiredBy);
+  }
+
+  /** For one entity, whose expired rows the copy may still have. */
+  public Sight without(long before, long by) {
+    return new Sight(acceptedBy, importsBy, loads, seesEchoes, givesWay, beforeUpgrade, before, by);
   }
 }

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -144,6 +145,30 @@ class ChangeFeedTest {
                     harness.store, TABLE, EntityKey.of(1), 0, Times.NEVER, upgradedAt, sight))
         .as("an event that counted once")
         .isEqualTo(Times.BEGINNING);
+  }
+
+  @Test
+  void purgingTheOnlyChangeLeavesAnotherKeysMark() {
+    harness.write(TABLE, LoadState.STREAMED, TYPES, List.of(event(10)));
+    long upgradedAt = harness.tick(1);
+    harness.tick(1);
+    harness.write(TABLE, LoadState.STREAMED, TYPES, List.of(event(20)));
+    post(Written.row(2, 10, "b", 5L));
+    Sight sight = harness.sight();
+    LongSupplier doubled =
+        () ->
+            Reader.waiting()
+                .newestDoubled(
+                    harness.store, TABLE, EntityKey.of(1), 0, Times.NEVER, upgradedAt, sight);
+    assertThat(doubled.getAsLong()).isEqualTo(20);
+
+    Removal erased = _ -> entity -> _ -> entity.equals(EntityKey.of(2));
+    harness.store.purge(
+        new PurgeOrder(
+            harness.now, erased, Map.of(), _ -> LocalNeed.EVERYTHING, _ -> false, () -> {}));
+    harness.restart();
+
+    assertThat(doubled.getAsLong()).as("after the purge").isEqualTo(20);
   }
 
   @Test

@@ -19,9 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,12 +40,15 @@ class ExpiredTopicsTest {
   private final List<Long> published = new ArrayList<>();
   private Harness harness;
   private ShardStore whole;
+
+  /** It knows of the cutoffs, but removes nothing. */
+  private ShardStore unpurged;
+
   private Random random;
   private boolean isView;
   private long horizon = Times.BEGINNING;
   private long offset;
   private int gone;
-  private final NavigableMap<Long, Long> horizons = new TreeMap<>(Map.of(0L, Times.BEGINNING));
   private final Map<Integer, Long> knownForGoodAt = new HashMap<>();
 
   static IntStream seeds() {
@@ -62,11 +63,14 @@ class ExpiredTopicsTest {
     try (Harness opened = new Harness(folder.resolve("expiring"))) {
       harness = opened;
       harness.tick(0);
-      whole = harness.storage.open(folder.resolve("whole"), harness.loads, harness.damage::add);
+      whole = harness.storage.open(folder.resolve("whole"), harness.loads::of, harness.damage::add);
+      unpurged =
+          harness.storage.open(folder.resolve("unpurged"), harness.loads, harness.damage::add);
       TopicRig rig = new TopicRig(harness, random);
       for (int round = 1; round <= 60; round++) {
         change(rig);
         harness.replayInto(whole);
+        harness.replayInto(unpurged);
         if (round % 10 == 0) {
           expire();
         }
@@ -91,13 +95,12 @@ class ExpiredTopicsTest {
                 .toList();
     List<Object> before = present.get();
     for (int entity = 0; entity < ENTITIES; entity++) {
-      if (unpurged(entity, harness.sight()).stream()
+      if (history(whole, entity).stream()
           .anyMatch(row -> row.eventTime() < horizon && isVisible(row))) {
         knownForGoodAt.putIfAbsent(entity, harness.now);
       }
     }
     harness.store.purge(order());
-    horizons.put(harness.now, horizon);
     assertThat(present.get()).isEqualTo(before);
   }
 
@@ -105,24 +108,18 @@ class ExpiredTopicsTest {
     return row.standing() == RowVersion.Standing.CURRENT && !row.retraction();
   }
 
-  /** An event that a purge has taken counts as it stood then. */
+  /** A visible event always counts. One that stood when a purge took it may count for good. */
   private boolean isKnown(int entity, Sight sight) {
-    return sight.acceptedBy() >= knownForGoodAt.getOrDefault(entity, Times.NEVER)
-        || unpurged(entity, sight).stream().anyMatch(ExpiredTopicsTest::isVisible);
-  }
-
-  private List<RowVersion> unpurged(int entity, Sight sight) {
-    Map.Entry<Long, Long> purge = horizons.floorEntry(sight.acceptedBy());
-    List<RowVersion> rows = new ArrayList<>();
-    whole.history(TABLE, EntityKey.of(entity), TimeRange.ALL, sight, rows::add);
-    rows.removeIf(row -> row.eventTime() < purge.getValue() && row.acceptedAt() <= purge.getKey());
-    return rows;
+    EntityKey key = EntityKey.of(entity);
+    return reader.hasEvent(whole, TABLE, key, sight)
+        || (sight.acceptedBy() >= knownForGoodAt.getOrDefault(entity, Times.NEVER)
+            && reader.hasEvent(unpurged, TABLE, key, sight));
   }
 
   private PurgeOrder order() {
-    Map<Integer, Cutoff> cutoffs = Map.of(TABLE, new Cutoff(horizon, isView, Times.BEGINNING));
+    Map<Integer, Long> horizons = harness.loads.cutOff(TABLE, harness.now, horizon, isView);
     return new PurgeOrder(
-        harness.now, _ -> null, cutoffs, _ -> LocalNeed.EVERYTHING, _ -> false, () -> {});
+        harness.now, _ -> null, horizons, _ -> LocalNeed.EVERYTHING, _ -> false, () -> {});
   }
 
   private void compare(int entity) {
@@ -130,6 +127,7 @@ class ExpiredTopicsTest {
       long time = harness.now - random.nextLong(i * RETENTION / 2 + 1);
       long asOf = harness.now - random.nextLong(i * RETENTION + 1);
       Object answer = read(harness.store, entity, time, asOf);
+      assertThat(read(unpurged, entity, time, asOf)).isEqualTo(answer);
       if (answer == ErrorCode.GONE) {
         gone++;
       } else {

@@ -30,7 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 class HashCollisionTest {
   private static final long HASH = EntityKey.of("k07").hash();
 
-  private final Table table = new Table(16, new LoadCache(), Loads.NONE::erased, HashRange.ALL);
+  private final Table table =
+      new Table(16, new LoadCache(), Loads.NONE::erased, Loads.NONE::cutoffs, HashRange.ALL);
   private final Health health = new Health();
 
   @Test

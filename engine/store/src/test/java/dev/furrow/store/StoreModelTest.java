@@ -228,9 +228,8 @@ class StoreModelTest {
   }
 
   private PurgeOrder expiry() {
-    Cutoff cutoff = new Cutoff(horizon, !hasIds, Times.BEGINNING);
-    return new PurgeOrder(
-        harness.now, _ -> null, Map.of(TABLE, cutoff), _ -> need, archive, () -> {});
+    Map<Integer, Long> horizons = harness.loads.cutOff(TABLE, harness.now, horizon, !hasIds);
+    return new PurgeOrder(harness.now, _ -> null, horizons, _ -> need, archive, () -> {});
   }
 
   private long storedVersions() {

@@ -2,8 +2,10 @@ package dev.furrow.store;
 
 import static dev.furrow.core.Times.NEVER;
 
+import dev.furrow.core.Cutoff;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +16,20 @@ import java.util.concurrent.ConcurrentHashMap;
 final class TestLoads implements Loads {
   private final Map<Integer, List<LoadState>> byTable = new ConcurrentHashMap<>();
   private final Map<Long, Integer> tables = new ConcurrentHashMap<>();
+  private final Map<Integer, List<Cutoff>> cutoffs = new ConcurrentHashMap<>();
+
+  @Override
+  public List<Cutoff> cutoffs(int tableId) {
+    return cutoffs.getOrDefault(tableId, List.of());
+  }
+
+  /** Returns the horizons of the purge that begins. */
+  Map<Integer, Long> cutOff(int table, long at, long before, boolean keepsLatest) {
+    List<Cutoff> all = new ArrayList<>(cutoffs(table));
+    all.add(new Cutoff(at, at, before, keepsLatest, Times.BEGINNING));
+    cutoffs.put(table, all.stream().distinct().toList());
+    return Map.of(table, before);
+  }
 
   @Override
   public List<LoadState> of(int tableId) {

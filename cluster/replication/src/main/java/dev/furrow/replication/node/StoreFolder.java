@@ -77,9 +77,10 @@ final class StoreFolder implements CopyStore {
           node.storage()
               .open(
                   path,
-                  Loads.withErased(
+                  Loads.withRemovals(
                       table -> node.peers().catalog().loadStates(table),
-                      table -> node.peers().catalog().erased(table)),
+                      table -> node.peers().catalog().erased(table),
+                      table -> node.peers().catalog().cutoffs(table)),
                   Rounds.of(shard),
                   heritage,
                   cause -> condemn(cause.getMessage()));

@@ -1,6 +1,7 @@
 package dev.furrow.store.engine;
 
 import dev.furrow.archive.ArchiveException;
+import dev.furrow.core.Cutoff;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.FurrowException;
@@ -40,7 +41,6 @@ import dev.furrow.store.compaction.Trimmer;
 import dev.furrow.store.manifest.Folder;
 import dev.furrow.store.manifest.Segments;
 import dev.furrow.store.purge.Purger;
-import dev.furrow.store.read.ExpiredKeys;
 import dev.furrow.store.read.Scans;
 import dev.furrow.store.segment.SegmentFile;
 import dev.furrow.store.sharing.FolderFiles;
@@ -101,6 +101,7 @@ public final class FolderStore implements ShardStore {
         new Tables(
             storage::loadCache,
             loads::erased,
+            this::unpurgedCutoffs,
             heritage.hasSibling() ? heritage.hashes() : HashRange.ALL);
     segments =
         new Segments(
@@ -314,6 +315,15 @@ public final class FolderStore implements ShardStore {
     return health;
   }
 
+  private List<Cutoff> unpurgedCutoffs(int tableId) {
+    List<Cutoff> all = loads.cutoffs(tableId);
+    int first = all.size();
+    while (first > 0 && all.get(first - 1).purge() > purgeMark().ended()) {
+      first--;
+    }
+    return first == all.size() ? List.of() : all.subList(first, all.size());
+  }
+
   long expiredBefore(int tableId) {
     return tables.get(tableId).expiredBefore();
   }
@@ -359,9 +369,7 @@ public final class FolderStore implements ShardStore {
   @Override
   public List<EntityKey> keys(
       int tableId, TimeRange range, Sight sight, long leastHash, int limit) {
-    Table table = tableAt(tableId, sight);
-    List<EntityKey> kept = new Scans(table, health).keys(range, sight, leastHash, limit);
-    return new ExpiredKeys(table, health).addedTo(kept, range, sight, leastHash, limit);
+    return new Scans(tableAt(tableId, sight), health).keys(range, sight, leastHash, limit);
   }
 
   @Override

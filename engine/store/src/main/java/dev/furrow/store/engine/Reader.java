@@ -1,7 +1,6 @@
 package dev.furrow.store.engine;
 
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RejectMark;
@@ -19,7 +18,6 @@ import dev.furrow.store.bytes.EntityCache;
 import dev.furrow.store.read.ChangeFinder;
 import dev.furrow.store.read.EntityEvents;
 import dev.furrow.store.read.EventFinder;
-import dev.furrow.store.read.Expired;
 import dev.furrow.store.read.LatestRows;
 import dev.furrow.store.read.MovedRows;
 import dev.furrow.store.read.OldDeletions;
@@ -295,28 +293,15 @@ public final class Reader implements StoreReader {
   public boolean hasEvent(ShardStore store, int tableId, EntityKey entity, Sight sight) {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
     long newest = events.newestTime(table, entity, sight);
-    return (newest < table.expiredBefore()
-            && seesExpired(table, entity, sight, /* isView= */ false))
-        || newest != Times.BEGINNING;
+    return newest < table.cutOffBefore()
+        ? latest.expiry().hasEvent(table, entity, sight, onLongWork)
+        : newest != Times.BEGINNING;
   }
 
   @Override
   public boolean hasValue(ShardStore store, int tableId, EntityKey entity, Sight sight) {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
-    Slice kept = latest.findAmongKept(table, entity, Times.NEVER, sight, onLongWork);
-    return kept != null
-        || (latest.hasMissedExpired(null, table, entity, sight)
-            && seesExpired(table, entity, sight, /* isView= */ true));
-  }
-
-  private boolean seesExpired(Table table, EntityKey entity, Sight sight, boolean isView) {
-    Expired gone = latest.expiredOf(table, entity, sight);
-    return switch (gone == null ? Expired.Seen.NO : gone.seenBy(sight, table, isView)) {
-      case YES -> true;
-      case NO -> false;
-      case UNKNOWN ->
-          throw FurrowException.gone("this needs rows that their table's retention has ended");
-    };
+    return latest.hasValue(table, entity, sight, onLongWork);
   }
 
   @Override
@@ -419,6 +404,7 @@ public final class Reader implements StoreReader {
                     table,
                     entity,
                     upgradedAt,
+                    store.purgeMark(),
                     sight,
                     cached == null ? null : cached.cache,
                     onLongWork)

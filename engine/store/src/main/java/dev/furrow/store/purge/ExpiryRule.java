@@ -1,13 +1,13 @@
 package dev.furrow.store.purge;
 
+import dev.furrow.core.Cutoff;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
-import dev.furrow.store.Cutoff;
 import dev.furrow.store.Removal;
 import dev.furrow.store.Sight;
 import dev.furrow.store.read.Expired;
-import dev.furrow.store.read.ValueFinder;
+import dev.furrow.store.read.Expiry;
 import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import java.util.Arrays;
@@ -20,7 +20,7 @@ final class ExpiryRule implements Removal.Rule {
   private final Cutoff cutoff;
   private final Sight now;
   private final LoadIndex loads;
-  private final ValueFinder notes = new ValueFinder(false);
+  private final Expiry notes = new Expiry(false);
 
   ExpiryRule(Table table, Cutoff cutoff, Sight now) {
     this.table = table;
@@ -35,7 +35,7 @@ final class ExpiryRule implements Removal.Rule {
     if (!cutoff.keepsLatest() || !table.hashes().contains(entity.hash())) {
       return row -> row.eventTime() < cutoff.before() && visibleFrom(row) <= now.acceptedBy();
     }
-    return notes.expiredOf(table, entity, now) instanceof Expired expired
+    return notes.stored(table, entity, /* isView= */ true) instanceof Expired expired
         ? row -> expired.covers(row.eventTime(), visibleFrom(row))
         : null;
   }

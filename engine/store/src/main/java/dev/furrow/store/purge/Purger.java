@@ -1,9 +1,9 @@
 package dev.furrow.store.purge;
 
+import dev.furrow.core.Cutoff;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.store.ArchivedRuns;
-import dev.furrow.store.Cutoff;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.Loads;
 import dev.furrow.store.LocalNeed;
@@ -13,6 +13,7 @@ import dev.furrow.store.Removal;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.archiving.Archiver;
+import dev.furrow.store.block.Part;
 import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.bytes.Downloads;
 import dev.furrow.store.bytes.Health;
@@ -97,11 +98,14 @@ public final class Purger {
       // Each has a dictionary of its own.
       throw FurrowException.unavailable("files of format 1 are still being rewritten");
     }
-    Map<Integer, Long> horizons = new HashMap<>();
-    order.cutoffs().forEach((tableId, cutoff) -> horizons.put(tableId, cutoff.before()));
-    jobs.run(() -> segments.mark(new PurgeMark(order.instant(), mark.ended(), horizons)));
+    Map<Integer, Long> horizons = order.horizons();
+    Map<Integer, List<Cutoff>> cutoffs = new HashMap<>();
+    horizons.keySet().forEach(tableId -> cutoffs.put(tableId, cutoffsFor(order, tableId)));
+    Map<Integer, Long> firstChanges = firstChanges(mark);
+    jobs.run(
+        () -> segments.mark(new PurgeMark(order.instant(), mark.ended(), horizons, firstChanges)));
     flush();
-    order.cutoffs().forEach((tableId, cutoff) -> expire(tables.get(tableId), cutoff, order));
+    cutoffs.forEach((tableId, due) -> expire(tables.get(tableId), due, order));
     for (Table table : tables.all()) {
       int owner = table.ownerId();
       if (owner >= 0 && order.removal().of(owner) instanceof Removal.Rule rule) {
@@ -116,18 +120,49 @@ public final class Purger {
     order.renewSummaries().run();
     jobs.run(dropEarlier);
     forgetUnusedTexts();
-    jobs.run(() -> segments.mark(new PurgeMark(order.instant(), order.instant(), horizons)));
+    jobs.run(
+        () ->
+            segments.mark(new PurgeMark(order.instant(), order.instant(), horizons, firstChanges)));
   }
 
-  private void expire(Table table, Cutoff cutoff, PurgeOrder order) {
-    Sight now = Sight.at(order.instant(), loads);
-    jobs.run(
-        () -> new ExpiryWriter(table, cutoff, now, health).commit(tables, segments, compactor));
-    Removal.Rule rule = new ExpiryRule(table, cutoff, now);
+  private Map<Integer, Long> firstChanges(PurgeMark mark) {
+    Map<Integer, Long> firsts = new HashMap<>(mark.firstChanges());
+    for (Table table : tables.all()) {
+      for (Part part : table.companion(Companion.CHANGES).parts()) {
+        firsts.merge(table.id(), part.minAccepted(), Math::min);
+      }
+    }
+    return firsts;
+  }
+
+  private List<Cutoff> cutoffsFor(PurgeOrder order, int tableId) {
+    List<Cutoff> due =
+        loads.cutoffs(tableId).stream()
+            .filter(cutoff -> cutoff.purge() <= order.instant())
+            .toList();
+    if (!due.isEmpty() && due.getLast().instant() > store.readableAt()) {
+      throw FurrowException.unavailable("this copy has yet to reach the purge's beginning");
+    }
+    return due;
+  }
+
+  private void expire(Table table, List<Cutoff> cutoffs, PurgeOrder order) {
+    if (cutoffs.isEmpty()) {
+      return;
+    }
+    Cutoff last = cutoffs.getLast();
+    List<Cutoff> unnoted =
+        table.unnotedCutoffs().stream().filter(each -> each.instant() <= last.instant()).toList();
+    if (!unnoted.isEmpty()) {
+      jobs.run(
+          () ->
+              new ExpiryWriter(table, unnoted, loads, health).commit(tables, segments, compactor));
+    }
+    Removal.Rule rule = new ExpiryRule(table, last, Sight.at(last.instant(), loads));
     // Rows first, as one without its note passes for a posted one. Replays need all other notes.
     for (Table each : List.of(table, table.companion(Companion.RECORDS))) {
       if (each.parts().length > 0) {
-        Sieve sieve = new Sieve(rule, order.instant(), each.dictionaries(), health);
+        Sieve sieve = new Sieve(rule, last.instant(), each.dictionaries(), health);
         remove(each, sieve, order.needs(), order.custodian());
       }
     }

@@ -2,151 +2,223 @@ package dev.furrow.store.read;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.store.Note;
 import dev.furrow.store.Sight;
-import dev.furrow.store.block.BlockSet;
+import dev.furrow.store.Slice;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Dictionaries;
-import dev.furrow.store.block.Part;
 import dev.furrow.store.block.Rows;
-import dev.furrow.store.table.Companion;
+import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One entity's row in {@link Companion#EXPIRED}. It is durable before any row that it speaks of is
- * removed, so a read that looks at it last knows whether it has missed one.
+ * All that a read may know of one entity's expired rows. {@link Expiry} works it out.
  *
- * @param from the event time of the oldest row that may be gone
- * @param before none from this event time on is gone
- * @param settledAt all those were accepted, or published, by this time
- * @param knownAt one of them was visible from this time through {@code settledAt}; {@link
- *     Times#NEVER} if none was at the end
- * @param firstAt none was accepted, or published, before this time; {@link #UNDATED} if release
- *     0.4.0 noted any
+ * @param from none has an earlier event time
+ * @param before they are all its rows from before this event time
+ * @param settledAt that were accepted, or published, by this time
+ * @param notedAt the instant of the last cutoff that took any
+ * @param unsureBefore release 0.4.0 did not note whether one stood before this time
+ * @param turns the times up to {@code notedAt} from which one stood, none did, one did, and so on
+ * @param hiders if none stood at {@code notedAt}, the batches whose revert may bring one back
  */
-public record Expired(long from, long before, long settledAt, long knownAt, long firstAt) {
-  /** Whether one of those rows is visible to a read. */
-  public enum Seen {
-    YES,
-    NO,
-    UNKNOWN
+public record Expired(
+    long from,
+    long before,
+    long settledAt,
+    long notedAt,
+    long unsureBefore,
+    LongList turns,
+    LongList hiders) {
+  private static final int WORDS_IN_ROW = 3;
+  private static final int FIXED_WORDS = 5;
+  public static final int WIDTH = Columns.FIRST_FIELD + WORDS_IN_ROW;
+
+  /** From all of one entity's blocks of notes. */
+  public static @Nullable Expired of(List<BlockView> blocks, boolean isView) {
+    if (blocks.isEmpty()) {
+      return null;
+    }
+    long before = blocks.getFirst().maxTime + 1;
+    Columns first = blocks.getFirst().columns();
+    if (first.cell(Columns.ID, 0) == 0) {
+      return ofRelease040(first, before, isView);
+    }
+    long settledAt = first.cell(Columns.ACCEPTED, 0);
+    long[] words = new long[WORDS_IN_ROW * blocks.stream().mapToInt(BlockView::rows).sum()];
+    for (BlockView block : blocks) {
+      Columns rows = block.columns();
+      for (int row = 0; row < block.rows; row++) {
+        int start = WORDS_IN_ROW * (int) (rows.cell(Columns.ID, row) - 1);
+        for (int word = 0; word < WORDS_IN_ROW; word++) {
+          words[start + word] = rows.cell(Columns.FIRST_FIELD + word, row);
+        }
+      }
+    }
+    var turns = new LongArrayList(words, FIXED_WORDS, (int) words[3]);
+    var hiders = new LongArrayList(words, FIXED_WORDS + turns.size(), (int) words[4]);
+    return new Expired(words[0], before, settledAt, words[1], words[2], turns, hiders);
   }
 
-  public static final long UNDATED = 0;
-  public static final int WIDTH = Columns.FIRST_FIELD + 3;
+  /** It took a view's rows only from under a later one, and held no load against a source's. */
+  private static Expired ofRelease040(Columns row, long before, boolean isView) {
+    long settledAt = row.cell(Columns.FIRST_FIELD + 1, 0);
+    long knownAt = row.cell(Columns.FIRST_FIELD + 2, 0);
+    long sureAt = Math.min(knownAt, settledAt);
+    return new Expired(
+        isView ? row.cell(Columns.FIRST_FIELD, 0) : Times.BEGINNING,
+        before,
+        settledAt,
+        settledAt,
+        sureAt,
+        isView || knownAt != Times.NEVER ? LongList.of(sureAt) : LongList.of(),
+        LongList.of());
+  }
 
-  static @Nullable Expired find(Table table, EntityKey entity, Sight sight, BlockSet scratch) {
-    scratch.reset(Dictionaries.NONE, Times.BEGINNING, Times.NEVER);
-    for (Part part : table.companion(Companion.EXPIRED).parts()) {
-      part.find(entity, scratch);
+  /** Fills the buffer with its rows, whose ids count from 1. */
+  public Rows into(Rows rows) {
+    LongList words = LongArrayList.of(from, notedAt, unsureBefore, turns.size(), hiders.size());
+    words.addAll(turns);
+    words.addAll(hiders);
+    words.size(WORDS_IN_ROW * Math.ceilDiv(words.size(), WORDS_IN_ROW));
+    rows.reset(WIDTH, Dictionaries.NONE);
+    for (int start = 0; start < words.size(); start += WORDS_IN_ROW) {
+      int row = rows.claim(1, 0);
+      for (int column = 0; column < WIDTH; column++) {
+        int word = column - Columns.FIRST_FIELD;
+        rows.setCell(column, row, word < 0 ? 0 : words.getLong(start + word));
+      }
+      rows.setCell(Columns.TIME, row, before - 1);
+      rows.setCell(Columns.ACCEPTED, row, settledAt);
+      rows.setCell(Columns.ID, row, row + 1L);
+      long absent = 1L << Columns.AVAILABLE | 1L << Columns.ID_LOW;
+      rows.setCell(WIDTH, row, ((1L << WIDTH) - 1) & ~absent);
     }
-    return scratch.size() == 0 ? null : of(scratch.get(0), table, entity, sight);
+    return rows;
   }
 
   /** Null if an erasure has taken all the rows that it speaks of. */
-  public static @Nullable Expired of(BlockView block, Table table, EntityKey entity, Sight sight) {
-    Columns row = block.columns();
-    Expired expired =
-        new Expired(
-            row.cell(Columns.FIRST_FIELD, 0),
-            block.maxTime + 1,
-            row.cell(Columns.FIRST_FIELD + 1, 0),
-            row.cell(Columns.FIRST_FIELD + 2, 0),
-            row.cell(Columns.ID, 0));
-    long erasedAt = table.erased().erasedAt(entity, sight.acceptedBy());
-    return ErasedRows.covers(erasedAt, block.maxTime, expired.settledAt) ? null : expired;
+  static @Nullable Expired unlessErased(
+      @Nullable Expired gone, Table table, EntityKey entity, long asOf) {
+    return gone == null
+            || ErasedRows.covers(
+                table.erased().erasedAt(entity, asOf), gone.before - 1, gone.settledAt)
+        ? null
+        : gone;
   }
 
-  /** Whether one version of a row may go. */
+  /** The sight of a copy that has removed them. */
+  static Sight hide(@Nullable Expired gone, Sight sight) {
+    return gone == null ? sight : sight.without(gone.before, gone.settledAt);
+  }
+
+  /** Whether one version of a row is among them. */
   public boolean covers(long eventTime, long acceptedAt) {
     return eventTime < before && acceptedAt <= settledAt;
   }
 
-  /** Makes this the buffer's only row. */
-  public Rows into(Rows rows) {
-    long[] fields = {from, settledAt, knownAt};
-    rows.reset(WIDTH, Dictionaries.NONE);
-    int row = rows.claim(1, 0);
-    for (int column = 0; column < WIDTH; column++) {
-      rows.setCell(
-          column, row, column < Columns.FIRST_FIELD ? 0 : fields[column - Columns.FIRST_FIELD]);
+  /**
+   * Whether one counts as visible. Only two things change that once they have expired: a load over
+   * all of them, and the revert of a batch that withdrew one.
+   */
+  boolean standsAt(long asOf, LoadIndex loads) {
+    return (stoodAt(asOf) && !isLoadedOver(from, notedAt, asOf, loads))
+        || (anyHider(loads, load -> load.revertedAt() <= asOf)
+            && !isLoadedOver(from, settledAt, asOf, loads));
+  }
+
+  private boolean stoodAt(long asOf) {
+    return turns.longStream().filter(turn -> turn <= asOf).count() % 2 == 1;
+  }
+
+  private boolean anyHider(LoadIndex loads, Predicate<LoadState> test) {
+    return hiders
+        .longStream()
+        .anyMatch(id -> loads.find(id) instanceof LoadState load && test.test(load));
+  }
+
+  /** The same, or it can't be told. */
+  boolean mayStand(Table table, Sight sight) {
+    return sight.acceptedBy() < unsureBefore
+        || standsAt(sight.acceptedBy(), table.loads(sight.loads()));
+  }
+
+  /** Throws GONE if it can't be told. */
+  boolean stands(Table table, Sight sight) {
+    if (sight.acceptedBy() < unsureBefore || mayBeSimulated(table, sight)) {
+      throw FurrowException.gone("this needs rows that their table's retention has ended");
     }
-    rows.setCell(Columns.TIME, row, before - 1);
-    rows.setCell(Columns.ACCEPTED, row, settledAt);
-    rows.setCell(Columns.ID, row, firstAt);
-    long absent = 1L << Columns.AVAILABLE | 1L << Columns.ID_LOW;
-    rows.setCell(WIDTH, row, ((1L << WIDTH) - 1) & ~absent);
-    return rows;
+    return mayStand(table, sight);
   }
 
   /**
-   * Whether a view's read gives the same without the rows that may be gone.
+   * Whether a view's read would give the same with them.
    *
-   * @param found the event time of its row, or {@link Times#BEGINNING} if it found none
-   * @param publishedAt when its batch was. {@link Times#BEGINNING} for a streamed or simulated row,
-   *     which yields to an earlier patch.
+   * @param row what it found without them
    * @param deletions those that it saw
    */
-  public boolean spares(
-      long found, long publishedAt, List<Note> deletions, Table table, Sight sight) {
+  boolean spares(@Nullable Slice row, List<Note> deletions, Table table, Sight sight) {
+    long found = ValueFinder.timeOf(row);
+    LoadIndex loads = table.loads(sight.loads());
     return found >= before
-        || sight.importsBy() < firstAt
         || deletions.stream().anyMatch(this::isTakenBy)
-        || isReloadedFrom(Math.max(from, found), table, sight)
-        || ((found == Times.BEGINNING || publishedAt > settledAt) && areWithdrawn(table, sight));
+        || isLoadedOver(Math.max(from, found), settledAt, sight.acceptedBy(), loads)
+        || !(mayStand(table, sight) || mayBeSimulated(table, sight) || mayRetract(row, loads));
   }
 
-  /** Whether all were retracted or hidden, and no revert can have brought one back. */
-  private boolean areWithdrawn(Table table, Sight sight) {
-    return wereWithdrawn() && settledAt <= sight.acceptedBy() && !mayBeBack(table, sight);
-  }
-
-  /** Whether none of a view's rows stood when they were settled. */
-  public boolean wereWithdrawn() {
-    return knownSince(/* isView= */ true) == Times.NEVER;
-  }
-
-  /** Whether one may stand by a revert since, which it can't under a load that settled them all. */
-  public boolean mayBeBack(Table table, Sight sight) {
+  private boolean mayBeSimulated(Table table, Sight sight) {
     return sight.loads().of(table.id()).stream()
-            .filter(load -> load.visibleAt(settledAt) && load.revertedAt() <= sight.acceptedBy())
-            .anyMatch(load -> load.range().overlaps(new TimeRange(from, before)))
-        && !isLoadedSince(settledAt, from, table, sight);
+        .filter(load -> load.isSimulated(sight.acceptedBy(), sight.importsBy()))
+        .anyMatch(load -> load.publishedAt() <= settledAt && load.range().overlaps(times()));
   }
 
-  /** They count as they stood when they were noted, unless a later load hides them all. */
-  public Seen seenBy(Sight sight, Table table, boolean isView) {
-    long asOf = sight.acceptedBy();
-    if (sight.importsBy() < firstAt || (firstAt != UNDATED && isReloadedFrom(from, table, sight))) {
-      return Seen.NO;
+  /** A streamed or simulated row yields to an earlier patch. */
+  private boolean mayRetract(@Nullable Slice row, LoadIndex loads) {
+    return row != null
+        && (row.isSimulated()
+            || (row.block().loadId() == LoadState.STREAMED
+                && anyHider(loads, load -> !load.ownsRange())));
+  }
+
+  private TimeRange times() {
+    return new TimeRange(from, before);
+  }
+
+  private boolean isLoadedOver(long first, long publishedAfter, long asOf, LoadIndex loads) {
+    return loads.lastChange() > publishedAfter
+        && loadsOver(first, publishedAfter, asOf, loads).findAny().isPresent();
+  }
+
+  private Stream<LoadState> loadsOver(long first, long publishedAfter, long asOf, LoadIndex loads) {
+    return loads
+        .ownersOf(first, asOf)
+        .filter(load -> load.publishedAt() > publishedAfter && load.range().to() >= before);
+  }
+
+  /** What a later cutoff, at which none stands, takes over as its hiders. */
+  LongList hidersAt(long instant, LoadIndex loads) {
+    LongList left = new LongArrayList(hiders);
+    left.removeIf(
+        (long id) -> !(loads.find(id) instanceof LoadState load && load.visibleAt(instant)));
+    if (stoodAt(instant) || left.size() < hiders.size()) {
+      loadsOver(from, settledAt, instant, loads)
+          .min(Comparator.comparingLong(LoadState::publishedAt))
+          .ifPresent(load -> left.add(load.id()));
     }
-    if (asOf >= knownSince(isView)) {
-      return Seen.YES;
-    }
-    return asOf < settledAt ? Seen.UNKNOWN : Seen.NO;
-  }
-
-  /** Release 0.4.0 did not note it of a view, whose rows it took only from under a later one. */
-  public long knownSince(boolean isView) {
-    return isView && firstAt == UNDATED ? Math.min(knownAt, settledAt) : knownAt;
-  }
-
-  /** Whether one later load hides all those rows from an event time on. */
-  public boolean isReloadedFrom(long first, Table table, Sight sight) {
-    return isLoadedSince(settledAt + 1, first, table, sight);
-  }
-
-  private boolean isLoadedSince(long since, long first, Table table, Sight sight) {
-    TimeRange unknown = new TimeRange(first, before);
-    return table.loads(sight.loads()).owners(unknown, sight.acceptedBy()).stream()
-        .filter(load -> load.publishedAt() >= since)
-        .anyMatch(load -> load.range().from() <= unknown.from() && load.range().to() >= before);
+    return left;
   }
 
   private boolean isTakenBy(Note deletion) {
@@ -156,7 +228,7 @@ public record Expired(long from, long before, long settledAt, long knownAt, long
   }
 
   /** Whether all those rows came before a deletion, in both orders. */
-  public boolean precedes(Note deletion) {
+  boolean precedes(Note deletion) {
     return settledAt < Math.min(deletion.provenance().writtenAt(), deletion.acceptedAt());
   }
 }

@@ -4,6 +4,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.Loads;
+import dev.furrow.store.PurgeMark;
 import dev.furrow.store.Sight;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.RowId;
@@ -61,10 +62,11 @@ public final class OldDoubles {
       Table table,
       EntityKey entity,
       long upgradedAt,
+      PurgeMark purged,
       Sight sight,
       @Nullable EntityCache cache,
       Runnable onLongWork) {
-    if (hadChange(table, sight.acceptedBy())) {
+    if (hadChange(table, sight.acceptedBy(), purged)) {
       return true;
     }
     long owner = table.undoubledUid();
@@ -85,13 +87,13 @@ public final class OldDoubles {
     return false;
   }
 
-  private static boolean hadChange(Table table, long asOf) {
+  private static boolean hadChange(Table table, long asOf, PurgeMark purged) {
     for (Part part : table.companion(Companion.CHANGES).parts()) {
       if (part.minAccepted() <= asOf) {
         return true;
       }
     }
-    return false;
+    return purged.firstChanges().get(table.id()) instanceof Long first && first <= asOf;
   }
 
   /** The last time in a range that such an event has had, or {@link Times#BEGINNING}. */

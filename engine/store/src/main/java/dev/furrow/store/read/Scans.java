@@ -262,21 +262,48 @@ public final class Scans {
   /** See {@link ShardStore#keys}. */
   public List<EntityKey> keys(TimeRange range, Sight sight, long leastHash, int limit) {
     try (Table.Pinned pinned = table.pin(health, part -> part.overlaps(range.from(), range.to()))) {
-      EntityWalk walk =
-          new EntityWalk(pinned.parts(), table.dictionaries(), range).within(table.hashes());
-      walk.skipTowards(leastHash);
-      walk.skipBodies();
-      Versions versions = versions(walk.blocks(), pinned, sight, range);
-      List<EntityKey> keys = new ArrayList<>();
-      while (walk.next() && (keys.size() < limit || walk.hash() == keys.getLast().hash())) {
-        EntityKey entity = EntityWalk.toEntity(walk.key());
-        if (Long.compareUnsigned(walk.hash(), leastHash) >= 0
-            && hasVisibleRow(versions.of(table, entity))) {
-          keys.add(entity);
-        }
+      long horizon = table.cutOffBefore();
+      if (range.from() < horizon) {
+        return keysPastHorizon(pinned, range, sight, leastHash, limit);
       }
-      return keys;
+      EntityWalk walk = walkFrom(leastHash, pinned.parts(), range);
+      Versions versions = versions(walk.blocks(), pinned, sight, range);
+      return page(walk, leastHash, limit, entity -> hasVisibleRow(versions.of(table, entity)));
     }
+  }
+
+  /** The notes are pinned after the rows, so an entity that a purge takes is in one of them. */
+  private List<EntityKey> keysPastHorizon(
+      Table.Pinned rows, TimeRange range, Sight sight, long leastHash, int limit) {
+    try (Table.Pinned notes = table.companion(Companion.EXPIRED).pin(health, _ -> true)) {
+      Expiry expiry = new Expiry(false);
+      List<Part> parts = new ArrayList<>(rows.parts());
+      parts.addAll(notes.parts());
+      return page(
+          walkFrom(leastHash, parts, range),
+          leastHash,
+          limit,
+          entity -> expiry.lists(table, entity, range, sight, health::check));
+    }
+  }
+
+  private EntityWalk walkFrom(long leastHash, List<Part> parts, TimeRange range) {
+    EntityWalk walk = new EntityWalk(parts, table.dictionaries(), range).within(table.hashes());
+    walk.skipTowards(leastHash);
+    walk.skipBodies();
+    return walk;
+  }
+
+  private static List<EntityKey> page(
+      EntityWalk walk, long leastHash, int limit, Predicate<EntityKey> isListed) {
+    List<EntityKey> keys = new ArrayList<>();
+    while (walk.next() && (keys.size() < limit || walk.hash() == keys.getLast().hash())) {
+      EntityKey entity = EntityWalk.toEntity(walk.key());
+      if (Long.compareUnsigned(walk.hash(), leastHash) >= 0 && isListed.test(entity)) {
+        keys.add(entity);
+      }
+    }
+    return keys;
   }
 
   private static boolean hasVisibleRow(Versions versions) {

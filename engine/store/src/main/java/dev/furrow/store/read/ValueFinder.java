@@ -2,14 +2,12 @@ package dev.furrow.store.read;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.store.Note;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
-import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
 import java.util.ArrayList;
@@ -27,7 +25,10 @@ public final class ValueFinder {
   private final NoteFinder notes;
   private final StepFinder steps;
   private final MovedRows doubts;
-  private final BlockSet expired;
+  private final boolean residentOnly;
+  private @Nullable Expiry expiry;
+  private @Nullable Slice unexpired;
+  private @Nullable Expired expired;
   private List<Note> noted = List.of();
   private boolean hasMetDeletion;
   private boolean hasHadDeletion;
@@ -36,6 +37,8 @@ public final class ValueFinder {
   // Which finders were used since the last release, and what the others held then.
   private boolean hasSearched;
   private boolean hasSoughtDeletions;
+  private boolean hasAskedExpiry;
+  private long expiryHolds;
   private long searchHolds;
   private long deletionsHold;
 
@@ -45,7 +48,7 @@ public final class ValueFinder {
     notes = new NoteFinder(residentOnly);
     steps = new StepFinder(residentOnly);
     doubts = new MovedRows(residentOnly);
-    expired = new BlockSet(residentOnly, null);
+    this.residentOnly = residentOnly;
   }
 
   /** See {@link LatestFinder#stayWith}. */
@@ -56,10 +59,10 @@ public final class ValueFinder {
   /** As {@link LatestFinder#find}. Throws GONE if a retention may have taken that row. */
   public @Nullable Slice find(
       Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
-    Slice row = findAmongKept(table, entity, eventTime, sight, onLongWork);
-    if (hasMissedExpired(row, table, entity, sight)) {
+    if (needsExpired(table, entity, eventTime, sight, onLongWork)) {
       throw FurrowException.gone("this needs a row that its view's retention has ended");
     }
+    Slice row = unexpired;
     if (!isInDoubt && table.has(Companion.DOUBTED)) {
       long from = row == null ? Times.BEGINNING : row.block().time(row.from());
       long to = eventTime == Times.NEVER ? eventTime : eventTime + 1;
@@ -109,37 +112,65 @@ public final class ValueFinder {
     return false;
   }
 
-  /** Whether what {@link #findAmongKept} has just given could be other with all rows. */
-  public boolean hasMissedExpired(@Nullable Slice row, Table table, EntityKey entity, Sight sight) {
-    long horizon = table.expiredBefore();
+  /** See {@link dev.furrow.store.StoreReader#hasValue}. */
+  public boolean hasValue(Table table, EntityKey entity, Sight sight, Runnable onLongWork) {
+    boolean needsExpired = needsExpired(table, entity, Times.NEVER, sight, onLongWork);
+    return unexpired != null || (needsExpired && expired != null && expired.stands(table, sight));
+  }
+
+  /** Finds the {@link #unexpired} row, and says whether the {@link #expired} might change that. */
+  private boolean needsExpired(
+      Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
+    unexpired = findAmongKept(table, entity, eventTime, sight, onLongWork);
+    long horizon = table.cutOffBefore();
     if (horizon == Times.BEGINNING) {
       return false;
     }
-    long time = row == null ? Times.BEGINNING : row.block().time(row.from());
-    return (time < horizon || hasMetDeletion)
-        && expiredOf(table, entity, sight) instanceof Expired gone
-        && (!gone.spares(time, publishedAt(row), noted, table, sight)
-            || (hasMetDeletion && !noted.stream().allMatch(gone::precedes)));
+    long restsOn = hasMetDeletion ? Times.BEGINNING : timeOf(unexpired);
+    if (restsOn >= horizon) {
+      return false;
+    }
+    Expiry rule = expiry();
+    return rule.judge(
+        table,
+        entity,
+        sight,
+        /* isView= */ true,
+        onLongWork,
+        cutoff ->
+            restsOn != Times.BEGINNING
+                && rule.leaves(restsOn, cutoff, table, entity, sight.loads(), onLongWork),
+        gone -> {
+          expired = gone;
+          if (gone == null || restsOn >= gone.before()) {
+            return false;
+          }
+          unexpired =
+              findAmongKept(table, entity, eventTime, Expired.hide(gone, sight), onLongWork);
+          return !gone.spares(unexpired, noted, table, sight)
+              || (hasMetDeletion && !noted.stream().allMatch(gone::precedes));
+        });
   }
 
-  private static long publishedAt(@Nullable Slice row) {
-    return row == null || row.block().loadId() == LoadState.STREAMED || row.isSimulated()
-        ? Times.BEGINNING
-        : row.acceptedAt(row.from());
+  /** It is made when first needed, and released with this. */
+  public Expiry expiry() {
+    if (expiry == null) {
+      expiry = new Expiry(residentOnly);
+    }
+    hasAskedExpiry = true;
+    return expiry;
   }
 
-  public @Nullable Expired expiredOf(Table table, EntityKey entity, Sight sight) {
-    Expired found = Expired.find(table, entity, sight, expired);
-    var _ = expired.release();
-    return found;
+  static long timeOf(@Nullable Slice row) {
+    return row == null ? Times.BEGINNING : row.block().time(row.from());
   }
 
   /** The deletions that the last search saw, but for those of earlier releases. */
-  public List<Note> deletions() {
+  List<Note> deletions() {
     return noted;
   }
 
-  public @Nullable Slice findAmongKept(
+  @Nullable Slice findAmongKept(
       Table table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
     noted = List.of();
     hasMetDeletion = false;
@@ -226,7 +257,11 @@ public final class ValueFinder {
 
     List<Note> notesFrom(long time) {
       List<Note> all = new ArrayList<>(deletions);
-      all.addAll(list(Companion.RECORDS, time));
+      for (Note note : list(Companion.RECORDS, time)) {
+        if (note.time() >= sight.expiredBefore() || note.acceptedAt() > sight.expiredBy()) {
+          all.add(note);
+        }
+      }
       return all;
     }
 
@@ -269,8 +304,12 @@ public final class ValueFinder {
     if (hasSoughtDeletions) {
       deletionsHold = stamped.release() + notes.release() + steps.release() + doubts.release();
     }
+    if (hasAskedExpiry) {
+      expiryHolds = expiry().release();
+    }
+    hasAskedExpiry = false;
     hasSearched = false;
     hasSoughtDeletions = false;
-    return searchHolds + deletionsHold;
+    return searchHolds + deletionsHold + expiryHolds;
   }
 }

@@ -140,7 +140,7 @@ public final class CarriedRows {
 
   /** Adds all of an entity's blocks in some archived runs, reading them only if it must. */
   public void find(List<Run> runs, EntityKey entity, BlockSet blocks) {
-    BlockSet trial = new BlockSet();
+    BlockSet trial = new BlockSet(blocks.residentOnly(), null);
     trial.reset(Dictionaries.NONE, blocks.from(), blocks.to());
     if (standIn(runs, entity, trial) <= blocks.from()) {
       var _ = standIn(runs, entity, blocks);

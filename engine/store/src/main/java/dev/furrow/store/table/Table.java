@@ -1,5 +1,6 @@
 package dev.furrow.store.table;
 
+import dev.furrow.core.Cutoff;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class Table {
   /** Stands in, for readers, for a table that has no rows here. */
   static final Table EMPTY =
-      new Table(Integer.MIN_VALUE, new LoadCache(), _ -> ErasedRows.NONE, HashRange.ALL);
+      new Table(
+          Integer.MIN_VALUE, new LoadCache(), _ -> ErasedRows.NONE, _ -> List.of(), HashRange.ALL);
 
   private static final Comparator<Part> MEMORY_THEN_NEWEST =
       Comparator.comparingLong(
@@ -48,6 +50,7 @@ public final class Table {
   private final Dictionaries dictionaries = new Dictionaries();
   private final LoadCache loadCache;
   private final IntFunction<ErasedRows> erased;
+  private final IntFunction<List<Cutoff>> unpurged;
   private volatile Part[] parts = {};
   private volatile @Nullable Current current;
   private volatile Map<Companion, Table> companions = Map.of();
@@ -61,7 +64,16 @@ public final class Table {
   /** Which of some parts may be seen by any sight that is past the last change of some loads. */
   private record Current(Part[] all, LoadIndex loads, Part[] visible) {}
 
-  public Table(int id, LoadCache loadCache, IntFunction<ErasedRows> erased, HashRange ofStore) {
+  /**
+   * @param unpurged the cutoffs of the purges that the store has yet to end
+   */
+  public Table(
+      int id,
+      LoadCache loadCache,
+      IntFunction<ErasedRows> erased,
+      IntFunction<List<Cutoff>> unpurged,
+      HashRange ofStore) {
+    this.unpurged = unpurged;
     this.erased = erased;
     this.id = id;
     hashes = isByEntity(id) ? ofStore : HashRange.ALL;
@@ -128,6 +140,21 @@ public final class Table {
   public long expiredBefore() {
     Part[] notes = companion(Companion.EXPIRED).parts();
     return notes.length == 0 ? Times.BEGINNING : notes[0].maxTime() + 1;
+  }
+
+  /** The same, counting what it has yet to take. Ask it after reading the rows. */
+  public long cutOffBefore() {
+    List<Cutoff> due = unpurged.apply(id);
+    return Math.max(due.isEmpty() ? Times.BEGINNING : due.getLast().before(), expiredBefore());
+  }
+
+  /** Those that are later than its {@link Companion#EXPIRED}. Ask it before reading that. */
+  public List<Cutoff> unnotedCutoffs() {
+    List<Cutoff> due = unpurged.apply(id);
+    Part[] notes = companion(Companion.EXPIRED).parts();
+    return due.isEmpty() || notes.length == 0
+        ? due
+        : due.stream().filter(cutoff -> cutoff.instant() > notes[0].maxAccepted()).toList();
   }
 
   Collection<Table> companions() {

@@ -1,5 +1,6 @@
 package dev.furrow.store.table;
 
+import dev.furrow.core.Cutoff;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.HashRange;
 import dev.furrow.store.block.StringDictionary;
@@ -18,12 +19,17 @@ import org.jspecify.annotations.Nullable;
 public final class Tables {
   private final IntFunction<LoadCache> loadCaches;
   private final IntFunction<ErasedRows> erased;
+  private final IntFunction<List<Cutoff>> unpurged;
   private final HashRange hashes;
   private volatile @Nullable Table[] slots = {};
   private volatile List<Table> all = List.of();
 
   public Tables(
-      IntFunction<LoadCache> loadCaches, IntFunction<ErasedRows> erased, HashRange hashes) {
+      IntFunction<LoadCache> loadCaches,
+      IntFunction<ErasedRows> erased,
+      IntFunction<List<Cutoff>> unpurged,
+      HashRange hashes) {
+    this.unpurged = unpurged;
     this.erased = erased;
     this.hashes = hashes;
     this.loadCaches = loadCaches;
@@ -48,13 +54,13 @@ public final class Tables {
   private synchronized Table create(int id) {
     Table table = get(id);
     if (table == Table.EMPTY && Companion.of(id) instanceof Companion kind) {
-      table = new Table(id, loadCaches.apply(id), erased, hashes);
+      table = new Table(id, loadCaches.apply(id), erased, unpurged, hashes);
       getOrCreate(Companion.ownerOf(id)).add(kind, table);
       all = list();
     } else if (table == Table.EMPTY) {
       int slot = Math.toIntExact(Buffer.zigzag(id));
       @Nullable Table[] grown = Arrays.copyOf(slots, Math.max(slots.length, slot + 1));
-      table = new Table(id, loadCaches.apply(id), erased, hashes);
+      table = new Table(id, loadCaches.apply(id), erased, unpurged, hashes);
       grown[slot] = table;
       slots = grown;
       all = list();

@@ -42,6 +42,9 @@ public final class Visibility {
   /** Of the entity in focus. */
   private long erasedAt = Times.BEGINNING;
 
+  private long expiredBefore = Times.BEGINNING;
+  private long expiredBy;
+
   /** Blocks that are read together mostly come from one load. */
   private long recentId;
 
@@ -55,6 +58,7 @@ public final class Visibility {
     beforeUpgrade = false;
     awaited = Awaited.NONE;
     erasedAt = Times.BEGINNING;
+    expiredBefore = Times.BEGINNING;
     recentId = LoadState.STREAMED;
     return this;
   }
@@ -68,6 +72,8 @@ public final class Visibility {
     reset(someLoads, sight.acceptedBy(), sight.importsBy());
     givesWay = sight.givesWay();
     beforeUpgrade = sight.beforeUpgrade();
+    expiredBefore = sight.expiredBefore();
+    expiredBy = sight.expiredBy();
     return this;
   }
 
@@ -134,6 +140,9 @@ public final class Visibility {
   public boolean mayRead(Part part, long from, long to) {
     return part.overlaps(firstKept(from), to)
         && (part.minAccepted() <= acceptedBy || !part.isStreamed())
+        && (expiredBefore == Times.BEGINNING
+            || part.maxTime() >= expiredBefore
+            || hasNewsSince(part, expiredBy))
         && (isCurrent() || maySee(part));
   }
 
@@ -189,9 +198,8 @@ public final class Visibility {
 
   /** When a row of a load or of the stream becomes visible, if nothing hides it. */
   public long acceptedAt(@Nullable LoadState load, Columns rows, int row) {
-    if (erasedAt != Times.BEGINNING
-        && ErasedRows.covers(
-            erasedAt,
+    if (omitsAny()
+        && omits(
             rows.cell(Columns.TIME, row),
             load == null ? rows.cell(Columns.ACCEPTED, row) : load.publishedAt())) {
       return Times.NEVER;
@@ -207,10 +215,19 @@ public final class Visibility {
         : availableAt(load, rows.cell(Columns.TIME, row));
   }
 
+  private boolean omitsAny() {
+    return erasedAt != Times.BEGINNING || expiredBefore != Times.BEGINNING;
+  }
+
+  private boolean omits(long eventTime, long acceptedAt) {
+    return ErasedRows.covers(erasedAt, eventTime, acceptedAt)
+        || (eventTime < expiredBefore && acceptedAt <= expiredBy);
+  }
+
   /** Whether the rows of a {@linkplain BlockHeader#isRedundant redundant} block can be ignored. */
   public boolean skips(BlockView block, boolean seesEchoes) {
-    if (erasedAt != Times.BEGINNING) {
-      return false; // What it repeats may be erased.
+    if (omitsAny()) {
+      return false; // What it repeats may be omitted.
     }
     if (block.loadId != LoadState.STREAMED) {
       return !isSimulated(load(block.loadId));
@@ -226,7 +243,7 @@ public final class Visibility {
 
   /** The same for its rows up to an event time. */
   public boolean acceptsAll(@Nullable LoadState load, BlockHeader block, long last) {
-    if (erasedAt != Times.BEGINNING) {
+    if (erasedAt != Times.BEGINNING || block.minTime < expiredBefore) {
       return false;
     }
     if (load == null) {

@@ -13,7 +13,6 @@ import dev.furrow.replication.Shards;
 import dev.furrow.server.jobs.PeerFiles;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.ArchivedRuns;
-import dev.furrow.store.Cutoff;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Removal;
@@ -222,11 +221,11 @@ public final class ArchiveKeeper implements AutoCloseable {
       ShardStore store,
       long instant,
       Removal removal,
-      Map<Integer, Cutoff> cutoffs,
+      Map<Integer, Long> horizons,
       Runnable renewSummaries) {
     if (!(node.find() instanceof Archive archive)) {
       store.purge(
-          new PurgeOrder(instant, removal, cutoffs, pins.of(store), _ -> false, renewSummaries));
+          new PurgeOrder(instant, removal, horizons, pins.of(store), _ -> false, renewSummaries));
       return;
     }
     Custody custody = custodyOf(archive, shard, store);
@@ -235,7 +234,7 @@ public final class ArchiveKeeper implements AutoCloseable {
     custody.turn.lock();
     try {
       store.purge(
-          new PurgeOrder(instant, removal, cutoffs, pins.of(store), custodian, renewSummaries));
+          new PurgeOrder(instant, removal, horizons, pins.of(store), custodian, renewSummaries));
     } finally {
       custody.turn.unlock();
     }

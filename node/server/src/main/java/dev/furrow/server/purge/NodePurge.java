@@ -185,12 +185,12 @@ public final class NodePurge implements AutoCloseable {
         store,
         purge.instant(),
         new Removals(timeline.catalog(), purge, store),
-        Cutoffs.of(purge, timeline.catalog()),
+        purge.horizons(),
         () -> Futures.await(daily.tend(shard, store, DailyUpkeep.Urgency.NOW)));
   }
 
   private CompletableFuture<ShardStore> readable(int shard, Purge purge) {
-    return shards.awaitReadable(shard, purge.instant(), PATIENCE);
+    return shards.awaitReadable(shard, purge.lastInstantIn(timeline.catalog()), PATIENCE);
   }
 
   private void dropLogThrough(long end) {

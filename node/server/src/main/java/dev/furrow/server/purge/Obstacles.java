@@ -79,7 +79,7 @@ public final class Obstacles {
                         .map(Erasure::at)
                         .collect(Collectors.toSet()))));
     holds.removeIf(hold -> hold.erasures().isEmpty());
-    return new Purge(instant, through, holds, Cutoffs.dueIn(catalog), Times.NEVER);
+    return new Purge(instant, through, holds, Horizons.dueIn(catalog), Times.NEVER);
   }
 
   /** A key may have been erased several times. */

@@ -141,7 +141,7 @@ public final class PurgeCoordinator implements AutoCloseable {
   }
 
   private boolean haveHorizonsMoved() {
-    return !Cutoffs.dueIn(timeline.catalog()).equals(purges().latest().horizons());
+    return Horizons.haveMoved(timeline.catalog());
   }
 
   /** What has taken long is looked at seldom. */

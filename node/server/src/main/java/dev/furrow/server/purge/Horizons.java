@@ -1,18 +1,15 @@
 package dev.furrow.server.purge;
 
 import dev.furrow.catalog.Catalog;
-import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.tables.Retention;
-import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
-import dev.furrow.store.Cutoff;
 import java.util.HashMap;
 import java.util.Map;
 
 /** What retentions ask of a purge. */
-final class Cutoffs {
-  private Cutoffs() {}
+final class Horizons {
+  private Horizons() {}
 
   /** The horizons of a purge that begins now. */
   static Map<Integer, Long> dueIn(Catalog catalog) {
@@ -31,19 +28,11 @@ final class Cutoffs {
             <= upgradedAt + Times.of(catalog.table(kept.tableId()).greatestMaxFuture());
   }
 
-  static Map<Integer, Cutoff> of(Purge purge, Catalog catalog) {
-    long upgradedAt = catalog.cluster().levels().beganAt(Level.V0_4);
-    Map<Integer, Cutoff> cutoffs = new HashMap<>();
-    purge
-        .horizons()
-        .forEach(
-            (tableId, horizon) -> {
-              Table table = catalog.table(tableId);
-              // Earlier releases did not say which of a topic's rows were deletions.
-              long trustedFrom = table.hadTopicBy(upgradedAt) ? upgradedAt : Times.BEGINNING;
-              cutoffs.put(
-                  tableId, new Cutoff(horizon, table.kind() != Table.Kind.SOURCE, trustedFrom));
-            });
-    return cutoffs;
+  /** Whether a purge would take more than the last. One from before an upgrade had no cutoffs. */
+  static boolean haveMoved(Catalog catalog) {
+    Map<Integer, Long> due = dueIn(catalog);
+    return !due.equals(catalog.purges().latest().horizons())
+        || (catalog.cluster().levels().beganAt(Level.V0_5) != Times.NEVER
+            && due.keySet().stream().anyMatch(tableId -> catalog.cutoffs(tableId).isEmpty()));
   }
 }

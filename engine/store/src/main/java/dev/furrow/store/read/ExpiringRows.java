@@ -1,0 +1,172 @@
+package dev.furrow.store.read;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.store.Sight;
+import dev.furrow.store.block.BlockView;
+import dev.furrow.store.block.Columns;
+import dev.furrow.store.table.LoadIndex;
+import dev.furrow.store.table.Table;
+import dev.furrow.store.table.Visibility;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that one cutoff takes of one entity, on their way into its {@link Expired}. */
+final class ExpiringRows {
+  private final @Nullable Expired former;
+  private final long instant;
+  private final List<LoadState> batches;
+  private final LoadIndex loads;
+  private final Visibility visibility;
+  private final LongArrayList arrivals = new LongArrayList();
+  private final Map<Long, LongList> retractionsByTime = new HashMap<>();
+  private final LongSortedSet hiders = new LongAVLTreeSet();
+  private long from = Times.NEVER;
+  private long before = Times.BEGINNING;
+  private long settledAt = Times.BEGINNING;
+
+  /**
+   * @param now at the cutoff's instant
+   */
+  ExpiringRows(Table table, EntityKey entity, @Nullable Expired former, Sight now) {
+    this.former = former;
+    instant = now.acceptedBy();
+    batches = now.loads().of(table.id());
+    loads = table.loads(now.loads());
+    visibility = new Visibility().reset(table, Expired.hide(former, now));
+    visibility.heedErasure(table, entity);
+    if (former != null) {
+      hiders.addAll(former.hidersAt(instant, loads));
+      from = former.from();
+      before = former.before();
+      settledAt = former.settledAt();
+    }
+  }
+
+  /** Takes a block's rows from before an event time. */
+  void add(BlockView block, long end) {
+    LoadState load = visibility.load(block.loadId);
+    if (block.minTime >= end || (load == null && block.loadId != LoadState.STREAMED)) {
+      return;
+    }
+    Columns rows = block.columns();
+    TimeRange hidden = new TimeRange(0, 0);
+    for (int row = block.firstRowFrom(end) - 1; row >= 0; row--) {
+      long arrival = visibility.acceptedAt(load, rows, row);
+      if (arrival > instant) {
+        continue;
+      }
+      long time = rows.cell(Columns.TIME, row);
+      from = Math.min(from, time);
+      before = Math.max(before, time + 1);
+      settledAt = Math.max(settledAt, arrival);
+      if (arrivals.isEmpty() || arrivals.topLong() != arrival) {
+        arrivals.add(arrival);
+      }
+      if (rows.isRetraction(row)) {
+        retractionsByTime.computeIfAbsent(time, _ -> new LongArrayList()).add(arrival);
+      }
+      if (hidden.contains(time) || (load != null && !load.visibleAt(instant))) {
+        continue;
+      }
+      if (visibility.isHidden(load, time)) {
+        LoadState hider = firstLoadOver(load, time);
+        hiders.add(hider.id());
+        hidden = hider.range();
+      } else if (load != null && rows.isRetraction(row)) {
+        hiders.add(load.id());
+      }
+    }
+  }
+
+  private LoadState firstLoadOver(@Nullable LoadState load, long time) {
+    return loads
+        .ownersOf(time, instant)
+        .filter(owner -> load == null || owner.publishedAt() > load.publishedAt())
+        .min(Comparator.comparingLong(LoadState::publishedAt))
+        .orElseThrow();
+  }
+
+  /**
+   * @param standingAt gives the event time of any of them that is visible at an instant, or {@link
+   *     Times#BEGINNING}
+   */
+  @Nullable Expired noted(LongUnaryOperator standingAt) {
+    if (arrivals.isEmpty()) {
+      return former;
+    }
+    arrivals.unstableSort(null);
+    LongList turns = turns(standingAt);
+    return new Expired(
+        from,
+        before,
+        settledAt,
+        instant,
+        former == null ? Times.BEGINNING : former.unsureBefore(),
+        turns,
+        turns.size() % 2 == 1 ? LongList.of() : new LongArrayList(hiders));
+  }
+
+  /** Goes from each instant to the next at which the answer can be another. */
+  private LongList turns(LongUnaryOperator standingAt) {
+    LongList turns = new LongArrayList();
+    LongList earlier = former == null ? LongList.of() : former.turns();
+    long formerAt = former == null ? Times.NEVER : former.notedAt();
+    TimeRange all = new TimeRange(from, before);
+    long at =
+        Math.min(
+            Math.min(arrivals.getLong(0), formerAt), next(earlier.longStream(), Times.BEGINNING));
+    while (at <= instant) {
+      boolean stands = former != null && former.standsAt(at, loads);
+      long until;
+      if (stands) {
+        until = nextBatch(all, Math.max(at, formerAt));
+      } else {
+        long time = standingAt.applyAsLong(at);
+        stands = time != Times.BEGINNING;
+        until = stands ? nextWithdrawal(time, at) : Math.min(nextArrival(at), nextBatch(all, at));
+      }
+      if (stands != (turns.size() % 2 == 1)) {
+        turns.add(at);
+      }
+      at = Math.min(until, next(earlier.longStream(), at));
+    }
+    return turns;
+  }
+
+  private long nextWithdrawal(long time, long after) {
+    return Math.min(
+        next(retractionsByTime.getOrDefault(time, LongList.of()).longStream(), after),
+        nextBatch(new TimeRange(time, time + 1), after));
+  }
+
+  private long nextArrival(long after) {
+    int place = Arrays.binarySearch(arrivals.elements(), 0, arrivals.size(), after + 1);
+    int first = place < 0 ? ~place : place;
+    return first < arrivals.size() ? arrivals.getLong(first) : Times.NEVER;
+  }
+
+  private long nextBatch(TimeRange times, long after) {
+    return next(
+        batches.stream()
+            .filter(load -> load.range().overlaps(times))
+            .flatMapToLong(load -> LongStream.of(load.publishedAt(), load.revertedAt())),
+        after);
+  }
+
+  private static long next(LongStream times, long after) {
+    return times.filter(time -> time > after).reduce(Times.NEVER, Math::min);
+  }
+}
