@@ -70,7 +70,7 @@ and the next `apply` gives those ids to others.
 A store can't go back behind a flush. One that was flushed in the lost time, past the epoch's start, still stops its node, and if that is the survivor a
 backup must be restored. Stores flush only when memory or the log fills, or for upkeep, so that takes a flush between the stall and the crash.
 
-That is still open (`ShardHostTest.aCopyThatHasFlushedRowsWhichTheRegistryLostCarriesOn`). Four ways out were worked through, and none was built:
+Both are [mended from level 5 on](712-last-disk-drops-its-rows.md). Four ways out had been worked through before, and none was built:
 
 | Way | Why not |
 |---|---|

@@ -184,6 +184,9 @@ public final class Catalog {
     if (changes.isEmpty()) {
       return this;
     }
+    if (changes.getFirst() instanceof Change.Replace(byte[] image)) {
+      return decode(image).with(changes.subList(1, changes.size()));
+    }
     CatalogDraft draft = new CatalogDraft(this);
     changes.forEach(draft::apply);
     return draft.finish();

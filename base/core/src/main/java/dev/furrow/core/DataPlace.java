@@ -9,6 +9,7 @@ import java.nio.file.Path;
 public enum DataPlace {
   OWNER("owner"),
   TIMELINE("timeline"),
+  FED_CATALOG("fed-catalog"),
   SECRETS("secrets"),
   SIMULATED_CLOCK("simulated-clock"),
   SHARDS("shards"),

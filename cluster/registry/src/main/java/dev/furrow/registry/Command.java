@@ -22,6 +22,7 @@ import dev.furrow.catalog.monitors.MonitorAttempt;
 import dev.furrow.catalog.monitors.MonitorResult;
 import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.catalog.shards.Salvage;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
@@ -126,9 +127,14 @@ public sealed interface Command {
    * @param thorough false in the entries of releases before 0.3.0, which minded only rows sent over
    *     HTTP
    */
-  record RecoverRegistry(@Micros long after, String reason, boolean thorough) implements Internal {
+  record RecoverRegistry(
+      @Micros long after,
+      String reason,
+      boolean thorough,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Salvage salvage)
+      implements Internal {
     public RecoverRegistry(long after, String reason) {
-      this(after, reason, true);
+      this(after, reason, true, null);
     }
   }
 

@@ -20,6 +20,8 @@ final class CutLedger {
   public sealed interface Step {
     int ACCEPT = 0;
     int START = 1;
+    int RESTART = 2;
+    int BACKDATE = 3;
 
     void writeTo(Bytes.Writer out);
 
@@ -28,6 +30,8 @@ final class CutLedger {
       return switch (kind) {
         case ACCEPT -> new Accept(in.count(), in.varint(), in.varint());
         case START -> new Start(in.count(), in.varint());
+        case RESTART -> new Restart(in.count(), in.varint());
+        case BACKDATE -> new Backdate(in.count(), in.varint(), in.int64());
         default -> throw new IllegalArgumentException("no step of a ledger has the kind " + kind);
       };
     }
@@ -51,27 +55,54 @@ final class CutLedger {
     }
   }
 
+  /** The same, and forgets its cuts, since a copy has the true ones. */
+  record Restart(int shard, long position) implements Step {
+    @Override
+    public void writeTo(Bytes.Writer out) {
+      out.int8(RESTART).varint(shard).varint(position);
+    }
+  }
+
+  /** Cuts at an earlier time than the ruling's, as of which nobody may read. */
+  record Backdate(int shard, long position, long time) implements Step {
+    @Override
+    public void writeTo(Bytes.Writer out) {
+      out.int8(BACKDATE).varint(shard).varint(position).int64(time);
+    }
+  }
+
   /** Returns the cuts that the steps make. */
   List<Cut> apply(List<Step> steps, long time) {
     List<Cut> cuts = new ArrayList<>();
     for (Step step : steps) {
       switch (step) {
         case Start(int number, long position) -> shard(number).position = position;
+        case Restart(int number, long position) -> {
+          shard(number).position = position;
+          shard(number).retained.clear();
+        }
+        case Backdate(int number, long position, long earlier) ->
+            cuts.add(cut(number, position, earlier));
         case Accept(int number, long position, long synced) -> {
           Shard shard = shard(number);
           while (!shard.retained.isEmpty() && shard.retained.getFirst().to() <= synced) {
             shard.retained.removeFirst();
           }
           if (position > shard.position) {
-            Cut cut = new Cut(number, shard.position, position, time);
-            shard.position = position;
-            shard.retained.add(cut);
-            cuts.add(cut);
+            cuts.add(cut(number, position, time));
           }
         }
       }
     }
     return cuts;
+  }
+
+  private Cut cut(int number, long position, long time) {
+    Shard shard = shard(number);
+    Cut cut = new Cut(number, shard.position, position, time);
+    shard.position = position;
+    shard.retained.add(cut);
+    return cut;
   }
 
   CutLedger copy() {

@@ -9,6 +9,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,17 @@ final class Deliberation {
     this.time = time;
     this.actor = actor;
     this.level = level;
+  }
+
+  /** Decides upon another catalog, which takes this one's place. */
+  Result upon(byte[] image, Function<Deliberation, Result> rule) {
+    Deliberation later = new Deliberation(Catalog.decode(image), time, actor, level);
+    Result result = rule.apply(later);
+    changes.add(new Change.Replace(image));
+    changes.addAll(later.changes);
+    steps.addAll(later.steps);
+    answers.addAll(later.answers);
+    return result;
   }
 
   Level level() {

@@ -8,8 +8,7 @@ import dev.furrow.catalog.Purges;
 import dev.furrow.catalog.Restores;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.Token;
-import dev.furrow.catalog.shards.Epoch;
-import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.shards.Salvage;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LostTimes;
@@ -140,11 +139,23 @@ final class RestoreRules {
     if (!deliberation.catalog.created()) {
       return deliberation.done();
     }
+    Salvage salvage =
+        Objects.requireNonNullElse(command.salvage(), new Salvage(null, List.of(), 0));
+    return salvage.catalog() instanceof byte[] later
+        ? deliberation.upon(later, upon -> recover(upon, ledger, command, salvage))
+        : recover(deliberation, ledger, command, salvage);
+  }
+
+  private static Result recover(
+      Deliberation deliberation,
+      CutLedger ledger,
+      Command.RecoverRegistry command,
+      Salvage salvage) {
     TimeRange lost = new TimeRange(command.after() + 1, deliberation.time);
     ClusterRecord cluster = deliberation.catalog.cluster().without(lost);
     if (command.thorough()) {
       cluster = cluster.withoutLostNumbers(/* ofNewModels= */ true, List.of());
-      endEpochs(deliberation, ledger, cluster, lost);
+      new RecoveredShards(deliberation, ledger, lost, salvage).startEpochs(cluster);
     }
     deliberation.change(new Change.PutCluster(cluster));
     for (Load load : deliberation.catalog.pendingLoads()) {
@@ -170,20 +181,6 @@ final class RestoreRules {
     RecoveryDoubt.record(deliberation, command);
     deliberation.audit("recover_registry", cluster.id(), detail, command.reason());
     return deliberation.done();
-  }
-
-  /** Copies may hold entries and cuts from the lost time. This epoch has them drop those. */
-  private static void endEpochs(
-      Deliberation deliberation, CutLedger ledger, ClusterRecord cluster, TimeRange lost) {
-    for (ShardPlacement shard : deliberation.catalog.placements()) {
-      if (shard.currentEpoch() instanceof Epoch last) {
-        int number = Math.toIntExact(cluster.numberAfter(last.epoch()));
-        Epoch next =
-            new Epoch(
-                number, last.primary(), Epoch.NO_PROCESS, ledger.position(shard.shard()), lost);
-        deliberation.change(new Change.PutPlacement(shard.with(next)));
-      }
-    }
   }
 
   /** Any table may have lost a load or a patch, or rows that were dated ahead. */

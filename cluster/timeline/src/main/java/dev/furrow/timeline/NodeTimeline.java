@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.catalog.shards.Salvage;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.FurrowException;
@@ -90,6 +91,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   private final CatalogFetcher fetcher;
   private final Member member;
   private volatile Supplier<List<ShardReport>> reports = List::of;
+  private volatile Salvage.Source salvage = (_, _, _) -> null;
   private volatile boolean started;
   private volatile boolean heardOfHistory;
   private volatile boolean halted;
@@ -121,12 +123,27 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
     member =
         new Member(
             new Surroundings(
-                local, feed.processId(), settings, peers, whereabouts, memory, absences, newcomers),
+                local,
+                feed.processId(),
+                settings,
+                peers,
+                whereabouts,
+                memory,
+                absences,
+                newcomers,
+                (logged, proved, end) -> salvage.beyond(logged, proved, end)),
             new MemberHost());
     // A founder listens for a registry while the rest of the node starts.
     listen(Messages.LEADER_HINT, (_, body) -> onHint(Messages.decode(body, Peers.Peer.class)));
     listen(Messages.HEARTBEAT, (from, body) -> onHeartbeat(from, Heartbeat.decode(body)));
     transport.on(Messages.PING, (_, _) -> completedFuture(Messages.encode(presence())));
+  }
+
+  /**
+   * Says where a recovery from this disk finds what its shards have. Call before {@link #start}.
+   */
+  public void salvageFrom(Salvage.Source shards) {
+    salvage = shards;
   }
 
   public void start() {

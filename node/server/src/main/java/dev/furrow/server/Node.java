@@ -6,6 +6,8 @@ import dev.furrow.backup.FolderSeeds;
 import dev.furrow.features.Checkpoints;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.NettyTransport;
+import dev.furrow.replication.node.FedCatalog;
+import dev.furrow.replication.node.LastDisk;
 import dev.furrow.replication.node.ShardHost;
 import dev.furrow.server.admin.AccessRoutes;
 import dev.furrow.server.admin.BackupRoutes;
@@ -171,6 +173,8 @@ final class Node implements AutoCloseable {
             Duration.ofMinutes(5),
             shard -> PeerFiles.anyServes(shard, transport, timeline));
     storage.useArchive(archive.cache());
+    FedCatalog fed = own(new FedCatalog(dataFolder));
+    storage.beforeManifestsChange(fed::keep);
     shards =
         own(
             new ShardHost(
@@ -185,7 +189,9 @@ final class Node implements AutoCloseable {
                     origin != null ? own(origin) : FolderSeeds.of(identity, timeline::catalog))));
     // Hang up before the stores close, which takes a while: the others then take over at once.
     own(transport);
+    timeline.subscribe(fed::onUpdate);
     timeline.subscribe(shards::onUpdate);
+    timeline.salvageFrom(new LastDisk(dataFolder, shards, fed));
     timeline.reportFrom(shards::reports);
     own(new DiskWatch(self.name(), dataFolder, timeline, shards, storage));
 

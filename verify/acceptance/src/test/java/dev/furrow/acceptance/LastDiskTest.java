@@ -23,7 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
 
-/** Two disks of three are lost, and the third's shards hold a row that its registry log lacks. */
+/**
+ * Two disks of three are lost, and the third has flushed rows and a table that its registry log
+ * lacks.
+ */
 class LastDiskTest {
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(3);
 
@@ -38,18 +41,18 @@ class LastDiskTest {
     URI survivor = URI.create(nodes.node(SURVIVOR).url());
     Owner owner = Owner.of(CLUSTER);
     try (FurrowClient client = owner.client()) {
-      owner.apply(
-          """
-          views: [{name: grades, version: 1, team: cards, entity: k, time: at, feed: stream,
-                   watermark: caught_up, features: {grade: long}}]""");
+      owner.apply(view("grades"));
       nodes.process(SURVIVOR).stop();
       Disks.replace(older, timeline);
       nodes.startMissing();
+      owner.apply(view("limits"));
+      client.write("limits@v1", grade(1, 5));
       long accepted = client.write("grades@v1", grade(1, 7)).acceptedAt();
       await()
           .atMost(PATIENCE)
           .ignoreExceptions()
           .until(() -> hasApplied(client, survivor, accepted));
+      client.send(Request.post("/v1/nightly", Body.json(Map.of())).withTimeout(PATIENCE)).orThrow();
     }
     nodes.stop();
     Disks.replace(timeline, older);
@@ -79,18 +82,40 @@ class LastDiskTest {
         URI url = URI.create(node.url());
         await().atMost(PATIENCE).ignoreExceptions().until(() -> hasApplied(client, url, accepted));
 
-        assertThat(IntStream.of(1, 2, 3).mapToObj(key -> read(client, url, key, accepted)))
+        assertThat(
+                IntStream.of(1, 2, 3).mapToObj(key -> read(client, url, "grades", key, accepted)))
             .as(node.name())
             .extracting(
                 value -> value.path("value").asInt(0), value -> value.path("degraded").asBoolean())
-            .containsExactly(tuple(0, true), tuple(8, true), tuple(9, true));
+            .containsExactly(tuple(7, true), tuple(8, true), tuple(9, true));
       }
     }
   }
 
-  private static JsonNode read(FurrowClient client, URI node, int key, long asOf) {
+  @Test
+  void theTableIsKeptAndANewOneGetsNoneOfItsRows() {
+    Owner owner = Owner.of(CLUSTER);
+    try (FurrowClient client = owner.client()) {
+      owner.apply(view("later"));
+      long accepted = client.write("later@v1", grade(2, 6)).acceptedAt();
+      URI survivor = URI.create(CLUSTER.nodes().node(SURVIVOR).url());
+      await().atMost(PATIENCE).until(() -> hasApplied(client, survivor, accepted));
+
+      assertThat(read(client, survivor, "limits", 1, accepted).path("value").asInt(0)).isEqualTo(5);
+      assertThat(read(client, survivor, "later", 1, accepted).path("value").asInt(0)).isZero();
+    }
+  }
+
+  private static String view(String name) {
+    return """
+        views: [{name: %s, version: 1, team: cards, entity: k, time: at, feed: stream,
+                 watermark: caught_up, features: {grade: long}}]"""
+        .formatted(name);
+  }
+
+  private static JsonNode read(FurrowClient client, URI node, String view, int key, long asOf) {
     Object body =
-        Map.of("entity", key, "features", List.of("grades@v1:grade"), "as_of", Times.format(asOf));
+        Map.of("entity", key, "features", List.of(view + "@v1:grade"), "as_of", Times.format(asOf));
     return client
         .send(Request.post("/v1/read", Body.json(body)).onlyTo(node))
         .orThrow()

@@ -46,6 +46,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -201,6 +202,10 @@ public final class ShardHost implements Shards, AutoCloseable {
     return inTurn(
         turns::handOver,
         answer -> answer.complete(replicas.acceptedAfter(shard, position, time, maxBytes)));
+  }
+
+  <T> CompletableFuture<T> inspect(Function<Replicas, T> question) {
+    return inTurn(turns::handOver, answer -> answer.complete(question.apply(replicas)));
   }
 
   /** Names all that the write-ahead log has so far, for {@link #dropLogThrough}. */

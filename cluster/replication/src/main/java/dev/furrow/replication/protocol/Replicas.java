@@ -2,6 +2,7 @@ package dev.furrow.replication.protocol;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.Cut;
+import dev.furrow.catalog.shards.Salvage;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
@@ -10,6 +11,7 @@ import dev.furrow.core.ShardMap;
 import dev.furrow.replication.AcceptedLog;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Receipt;
+import dev.furrow.store.Progress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -22,7 +24,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +118,7 @@ public final class Replicas implements Journal.Recovery {
   /** A node that holds such cuts answers fetches until it learns of their loss. */
   private static boolean bringsLostCut(Message message, ShardLog log) {
     return message instanceof Message.Supply supply
-        && supply.cuts().stream().anyMatch(cut -> log.isUndone(cut.to(), cut.time()));
+        && supply.cuts().stream().anyMatch(log::isUndone);
   }
 
   /**
@@ -136,6 +140,17 @@ public final class Replicas implements Journal.Recovery {
   public Optional<AcceptedLog> acceptedAfter(int shard, long position, long time, long maxBytes) {
     return Optional.ofNullable(replicas.get(shard))
         .flatMap(replica -> replica.acceptedAfter(position, time, maxBytes));
+  }
+
+  /** See {@link HeldLog#after}. */
+  public Salvage.Copy held(
+      Catalog by, int shard, Progress flushed, long proved, Predicate<byte[]> fits) {
+    List<ShardLog> logs =
+        Stream.concat(Stream.of(shard), by.shardMap().ancestorsOf(shard).stream())
+            .flatMap(each -> Stream.ofNullable(replicas.get(each)))
+            .map(Replica::log)
+            .toList();
+    return new HeldLog(by.placement(shard), logs).after(flushed, proved, fits);
   }
 
   /** Call after each sync of the journal, and a few dozen times a second. */

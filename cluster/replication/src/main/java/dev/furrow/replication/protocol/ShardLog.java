@@ -80,6 +80,10 @@ final class ShardLog {
 
   /** The epoch whose entry belongs at a position, or 0 before any epoch is known. */
   int epochAt(long position) {
+    return epochAt(position, epochs);
+  }
+
+  static int epochAt(long position, List<Epoch> epochs) {
     for (int i = epochs.size() - 1; i >= 0; i--) {
       if (epochs.get(i).start() < position) {
         return epochs.get(i).epoch();
@@ -95,9 +99,13 @@ final class ShardLog {
   void adopt(List<Epoch> newEpochs) {
     epochs = newEpochs;
     recoveries = epochs.stream().filter(epoch -> epoch.lost() != null).toList();
-    cutsByEnd.removeIf(logged -> isUndone(logged.cut().to(), logged.cut().time()));
+    cutsByEnd.removeIf(logged -> isUndone(logged.cut()));
     entries.removeIf(entry -> entry.epoch() < epochAt(entry.position()));
     restartFrom(floor);
+  }
+
+  boolean isUndone(Cut cut) {
+    return !recoveries.isEmpty() && recoveries.stream().anyMatch(epoch -> epoch.undoes(cut));
   }
 
   /** See {@link Epoch#undoes}. */
@@ -124,7 +132,7 @@ final class ShardLog {
 
   private void inherit(Cut ancestral, long sequence) {
     Cut cut = new Cut(shard, ancestral.from(), ancestral.to(), ancestral.time());
-    if (!has(cut) && !isUndone(cut.to(), cut.time())) {
+    if (!has(cut) && !isUndone(cut)) {
       recover(cut, sequence);
     }
   }
@@ -244,8 +252,12 @@ final class ShardLog {
 
   /** The entry that belongs at a position, if it is here. */
   @Nullable Logged entry(long position) {
+    return entry(position, epochAt(position));
+  }
+
+  @Nullable Logged entry(long position, int epoch) {
     Logged entry = entries.get(position);
-    return entry != null && entry.epoch() == epochAt(position) ? entry : null;
+    return entry != null && entry.epoch() == epoch ? entry : null;
   }
 
   /** The cut that accepted the entry after a position, if it is here. */

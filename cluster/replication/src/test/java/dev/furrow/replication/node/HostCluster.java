@@ -15,6 +15,7 @@ import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.PlacementStep;
 import dev.furrow.registry.Registry;
+import dev.furrow.registry.Result;
 import dev.furrow.replication.simulation.Events;
 import dev.furrow.replication.simulation.Feed;
 import dev.furrow.replication.simulation.Reports;
@@ -44,7 +45,12 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class HostCluster implements AutoCloseable {
   private record Running(
-      long processId, NettyTransport transport, Storage storage, ShardHost host, Feed feed) {}
+      long processId,
+      NettyTransport transport,
+      Storage storage,
+      ShardHost host,
+      Feed feed,
+      FedCatalog fed) {}
 
   private final ClusterIdentity identity = ClusterIdentity.generate(List.of(), 1, 1, "", false);
   private Registry registry = new Registry();
@@ -94,7 +100,9 @@ final class HostCluster implements AutoCloseable {
             retainedLogBytes, queuedBytes, auditInterval, Duration.ofMillis(25), disk(name), null);
     long id = ++lastProcessId;
     var host = new ShardHost(name, id, dataOf(name), transport, storage, () -> {}, options);
-    running.put(name, new Running(id, transport, storage, host, new Feed()));
+    var fed = new FedCatalog(dataOf(name));
+    storage.beforeManifestsChange(fed::keep);
+    running.put(name, new Running(id, transport, storage, host, new Feed(), fed));
   }
 
   void stop(String name) throws IOException {
@@ -102,6 +110,7 @@ final class HostCluster implements AutoCloseable {
     node.transport().close();
     node.host().close();
     node.storage().close();
+    node.fed().close();
   }
 
   void stopAll() throws IOException {
@@ -149,6 +158,16 @@ final class HostCluster implements AutoCloseable {
             Math.min(knownCommitted, registry.time()), "the other disks burned"));
   }
 
+  /** The same with what a stopped node's disk has. That node then runs. */
+  synchronized void recoverFrom(byte[] snapshot, String survivor) throws IOException {
+    registry = Registry.restore(snapshot);
+    start(survivor);
+    var disk = new LastDisk(dataOf(survivor), host(survivor), running.get(survivor).fed());
+    var salvage = disk.beyond(catalog(), time(), time());
+    commit(new Command.RecoverRegistry(time(), "the other disks burned", true, salvage))
+        .result(Result.Done.class);
+  }
+
   void makePrimary(int shard, String primary) {
     startEpoch(shard, primary, catalog().placement(shard).members());
   }
@@ -194,7 +213,9 @@ final class HostCluster implements AutoCloseable {
           if (deaf.contains(name)) {
             node.feed().interrupt();
           } else {
-            node.host().onUpdate(node.feed().next(name, registry, outcome.cuts()));
+            var update = node.feed().next(name, registry, outcome.cuts());
+            node.fed().onUpdate(update);
+            node.host().onUpdate(update);
           }
         });
     return outcome;

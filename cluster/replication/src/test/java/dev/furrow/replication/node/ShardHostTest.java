@@ -627,18 +627,6 @@ class ShardHostTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the survivor that flushed")
-  void aCopyThatHasFlushedRowsWhichTheRegistryLostCarriesOn() throws IOException {
-    recoverBehindAFlush();
-    for (String node : List.of("a", "b", "c")) {
-      cluster.start(node);
-    }
-    cluster.makePrimary(0, "a");
-
-    assertThat(send("a", 1)).as("the survivor that flushed").succeedsWithin(Duration.ofSeconds(10));
-  }
-
-  @Test
   void aWriteToAShardThatHasSplitReachesBothChildrenWithItsMarks() throws IOException {
     cluster.found(1, 3, "a", "b", "c", "d");
     write("d", 100);

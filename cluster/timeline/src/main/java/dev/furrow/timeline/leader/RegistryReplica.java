@@ -204,7 +204,7 @@ public final class RegistryReplica implements Closeable {
         }
         leading = new Leader(node, group, state, loop, term, this::onRefuted);
         if (group.voters().size() == 1 && survival.get() instanceof Survival survived) {
-          leading.beginWith(survived.recovery(state.reigns()));
+          leading.beginWith(survived.recovery(state.reigns(), state.catalog(), node.salvage()));
         }
         leader = leading;
       }

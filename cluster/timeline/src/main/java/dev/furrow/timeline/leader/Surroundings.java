@@ -1,5 +1,6 @@
 package dev.furrow.timeline.leader;
 
+import dev.furrow.catalog.shards.Salvage;
 import dev.furrow.net.LocalNode;
 import dev.furrow.timeline.TimelineSettings;
 import dev.furrow.timeline.feed.Absences;
@@ -17,4 +18,5 @@ public record Surroundings(
     Whereabouts whereabouts,
     Memory memory,
     Absences absences,
-    Newcomers newcomers) {}
+    Newcomers newcomers,
+    Salvage.Source salvage) {}

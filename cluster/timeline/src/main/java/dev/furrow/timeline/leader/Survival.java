@@ -1,5 +1,7 @@
 package dev.furrow.timeline.leader;
 
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.shards.Salvage;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.timeline.wire.Bookmark;
@@ -14,7 +16,7 @@ import java.util.List;
  */
 public record Survival(String reason, List<Bookmark> committed, long disputedAfter) {
   /** Calls lost all that follows the last entry of this log that is proved to be committed. */
-  Command.RecoverRegistry recovery(Reigns reigns) {
+  Command.RecoverRegistry recovery(Reigns reigns, Catalog logged, Salvage.Source disk) {
     long proved =
         committed.stream().mapToLong(reigns::provedBy).max().orElse(reigns.newest().time());
     // Where entries that are both committed conflict, neither history's answers can be repeated.
@@ -23,6 +25,8 @@ public record Survival(String reason, List<Bookmark> committed, long disputedAft
             .filter(entry -> entry.reign() <= proved && reigns.contradicts(entry))
             .mapToLong(reigns::lastBefore)
             .reduce(Math.min(proved, disputedAfter), Math::min);
-    return new Command.RecoverRegistry(Math.max(agreed, reigns.firstTime() - 1), reason);
+    Salvage salvage = agreed < proved ? null : disk.beyond(logged, proved, reigns.newest().time());
+    return new Command.RecoverRegistry(
+        Math.max(agreed, reigns.firstTime() - 1), reason, /* thorough= */ true, salvage);
   }
 }

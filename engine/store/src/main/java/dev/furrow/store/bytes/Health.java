@@ -20,6 +20,10 @@ public final class Health {
     listener = owner;
   }
 
+  public void beforeManifestChanges() {
+    listener.beforeManifestChanges();
+  }
+
   /** Reports damage, and returns the exception to throw. */
   public CorruptStoreException damaged(Path file, String problem) {
     CorruptStoreException damage = new CorruptStoreException(file, problem);

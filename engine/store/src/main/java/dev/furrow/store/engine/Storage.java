@@ -1,5 +1,6 @@
 package dev.furrow.store.engine;
 
+import dev.furrow.store.CorruptStoreException;
 import dev.furrow.store.Heritage;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Rounds;
@@ -44,6 +45,7 @@ public final class Storage implements AutoCloseable {
 
   private static final long FILE_BYTES = 2L << 30;
 
+  private volatile Runnable beforeManifests = () -> {};
   private final long fileBytes;
   private final MemoryBudget budget;
   private final SegmentHook hook;
@@ -112,10 +114,29 @@ public final class Storage implements AutoCloseable {
         Spills.bytesIn(folder), () -> openNow(folder, loads, rounds, heritage, listener));
   }
 
+  /** Has stores that open from now on wait for this before each change of their manifests. */
+  public void beforeManifestsChange(Runnable step) {
+    beforeManifests = step;
+  }
+
+  private record Owner(StoreListener listener, Runnable step) implements StoreListener {
+    @Override
+    public void corrupted(CorruptStoreException cause) {
+      listener.corrupted(cause);
+    }
+
+    @Override
+    public void beforeManifestChanges() {
+      step.run();
+    }
+  }
+
   private ShardStore openNow(
       Path folder, Loads loads, Rounds rounds, Heritage heritage, StoreListener listener) {
     try {
-      FolderStore store = new FolderStore(this, folder, loads, rounds, heritage, listener);
+      FolderStore store =
+          new FolderStore(
+              this, folder, loads, rounds, heritage, new Owner(listener, beforeManifests));
       stores.add(store);
       flushIfFull();
       return store;

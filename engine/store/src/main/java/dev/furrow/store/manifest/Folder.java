@@ -106,7 +106,15 @@ public final class Folder {
     return manifest;
   }
 
+  /** How far the store in a folder has flushed. It changes nothing, so the store may be open. */
+  public static Progress flushedIn(Path path) throws IOException {
+    return Files.exists(path.resolve(MANIFEST))
+        ? new Folder(path, new Health()).readManifest().state().progress()
+        : Progress.START;
+  }
+
   void writeManifest(Manifest manifest) throws IOException {
+    health.beforeManifestChanges();
     syncFolder(path); // the names of new segments must be durable before anything refers to them
     manifestFile.write(manifest);
   }

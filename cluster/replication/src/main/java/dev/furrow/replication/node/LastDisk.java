@@ -1,0 +1,129 @@
+package dev.furrow.replication.node;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.shards.Salvage;
+import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.DataPlace;
+import dev.furrow.core.Futures;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.TableSchema;
+import dev.furrow.store.CorruptStoreException;
+import dev.furrow.store.Progress;
+import dev.furrow.store.manifest.Folder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a node's shards have beyond its registry log, without opening their stores. */
+public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implements Salvage.Source {
+  @Override
+  public @Nullable Salvage beyond(Catalog logged, long proved, long logEnd) {
+    if (!FedCatalog.isKeptBy(logged)) {
+      return null;
+    }
+    try {
+      FedCatalog.Version kept = fed.find();
+      // A survivor that restarts recovers again, upon a log that has taken in this disk already.
+      long covered =
+          logged.cluster().lost().stream().mapToLong(TimeRange::to).reduce(proved, Math::max);
+      if (kept != null && kept.time() > covered && FedCatalog.isKeptBy(kept.catalog())) {
+        List<Salvage.Copy> copies = copiesBy(kept.catalog(), kept.time(), Long.MAX_VALUE);
+        // Or it might show a load or a split of which the disk has only a part.
+        boolean hasAllThatItRestsOn =
+            copies.size() == kept.catalog().placements().size()
+                && copies.stream()
+                    .allMatch(
+                        copy ->
+                            copy.timed()
+                                >= kept.positions().getOrDefault(copy.shard(), Long.MAX_VALUE));
+        if (hasAllThatItRestsOn) {
+          return new Salvage(
+              kept.catalog().encode(), copies, cutAt(copies, Math.max(logEnd, kept.time())));
+        }
+      }
+      boolean logHasTheCatalog = kept != null && kept.time() <= covered;
+      List<Salvage.Copy> copies =
+          copiesBy(logged, proved, logHasTheCatalog ? Long.MAX_VALUE : proved);
+      return new Salvage(null, copies, cutAt(copies, logEnd));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The first instant that no store has passed. */
+  private long cutAt(List<Salvage.Copy> copies, long known) {
+    return 1
+        + copies.stream()
+            .mapToLong(Salvage.Copy::time)
+            .reduce(Math.max(known, fed.fedThrough()), Math::max);
+  }
+
+  /**
+   * @param flushedBy a store that was flushed later may rest on definitions that the catalog lacks
+   */
+  private List<Salvage.Copy> copiesBy(Catalog catalog, long proved, long flushedBy)
+      throws IOException {
+    List<Salvage.Copy> copies = new ArrayList<>();
+    for (ShardPlacement shard : catalog.placements()) {
+      Progress flushed = furthestStore(shard.shard(), catalog);
+      if (flushed.time() <= flushedBy
+          && shard.epochs().stream()
+              .noneMatch(epoch -> epoch.undoes(flushed.position(), flushed.time()))) {
+        copies.add(
+            Futures.await(
+                host.inspect(
+                    replicas ->
+                        replicas.held(
+                            catalog,
+                            shard.shard(),
+                            flushed,
+                            proved,
+                            payload -> fits(ShardWrite.decode(payload), catalog)))));
+      }
+    }
+    return copies;
+  }
+
+  /** The next definitions get the ids of any tables and fields that the catalog lacks. */
+  private static boolean fits(ShardWrite write, Catalog catalog) {
+    return write.riders().stream().allMatch(rider -> rider.tableId() < catalog.nextTableId())
+        && (write.tableId() < TableSchema.FIRST_USER_ID
+            || (catalog.findTable(write.tableId()) instanceof Table table
+                && write.rows().fieldCount() <= table.schema().fields().size()));
+  }
+
+  /** A child may have yet to take its parent's. */
+  private Progress furthestStore(int shard, Catalog catalog) throws IOException {
+    Progress furthest = flushed(shard);
+    for (int ancestor : catalog.shardMap().ancestorsOf(shard)) {
+      Progress inherited = flushed(ancestor);
+      furthest = inherited.position() > furthest.position() ? inherited : furthest;
+    }
+    return furthest;
+  }
+
+  private Progress flushed(int shard) throws IOException {
+    Path folder = DataPlace.SHARDS.in(dataFolder).resolve(String.valueOf(shard));
+    if (Files.notExists(folder)) {
+      return Progress.START;
+    }
+    try (Stream<Path> generations = Files.list(folder)) {
+      Path newest =
+          generations
+              .filter(path -> path.getFileName().toString().matches("\\d{1,9}"))
+              .max(Comparator.comparingInt(path -> Integer.parseInt(path.getFileName().toString())))
+              .orElse(null);
+      return newest == null ? Progress.START : Folder.flushedIn(newest);
+    } catch (CorruptStoreException e) {
+      return Progress.START;
+    }
+  }
+}

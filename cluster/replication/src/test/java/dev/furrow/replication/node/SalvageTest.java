@@ -1,0 +1,202 @@
+package dev.furrow.replication.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.furrow.core.DataPlace;
+import dev.furrow.core.Futures;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.registry.Command;
+import dev.furrow.replication.simulation.Events;
+import dev.furrow.store.FileTrees;
+import dev.furrow.store.ShardStore;
+import dev.furrow.store.Sight;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two disks of three are lost, and the registry goes on from a log that is behind a's shards. */
+class SalvageTest {
+  private static final int TABLE = Events.SCHEMA.id();
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  @TempDir Path folder;
+
+  private HostCluster cluster;
+  private byte[] log;
+  private long rowsWritten;
+
+  @BeforeEach
+  void stallTheLog() throws IOException {
+    cluster = new HostCluster(folder);
+    cluster.found(1, 3, "a", "b", "c");
+    write("a");
+    log = cluster.snapshot();
+  }
+
+  @AfterEach
+  void closeCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void flushedAndLoggedRowsOfALostEpochAreKept() throws IOException {
+    cluster.makePrimary(0, "b");
+    write("b");
+    Futures.await(store("a", 0).flush());
+    write("b");
+    awaitOnDisk(3);
+
+    recover();
+
+    assertEveryCopyGoesOnWithAllRows();
+  }
+
+  @Test
+  void anAcknowledgedWriteWhoseCutNeverArrivedIsKeptThoughItsDeadlineHasPassed()
+      throws IOException {
+    cluster.makePrimary(0, "b");
+    write("b");
+    cluster.stop("c");
+    cluster.deaf.add("a");
+    long deadline = cluster.time() + Times.MINUTE;
+    Futures.await(cluster.host("b").write(0, next().withDeadline(deadline)));
+    cluster.clockAhead.set(5 * Times.MINUTE);
+
+    recover();
+
+    assertThat(cluster.catalog().placement(0).currentEpoch().late()).isNotNull();
+    assertEveryCopyGoesOnWithAllRows();
+  }
+
+  @Test
+  void aLostSplitIsKept() throws IOException {
+    Stream.of(new Command.SplitShards(2), new Command.BeginSplit(0), new Command.CommitSplit(0))
+        .forEach(cluster::commit);
+    write("a");
+    for (int child : List.of(1, 2)) {
+      Futures.await(store("a", child).flush());
+    }
+
+    recover();
+
+    assertThat(cluster.catalog().placements()).hasSize(2);
+    assertEveryCopyGoesOnWithAllRows();
+  }
+
+  @Test
+  void aSecondRecoveryKeepsTheFirst() throws IOException {
+    cluster.makePrimary(0, "b");
+    write("b");
+    Futures.await(store("a", 0).flush());
+    cluster.stopAll();
+    cluster.deaf.add("a");
+    cluster.recoverFrom(log, "a");
+    log = cluster.snapshot();
+
+    recover();
+
+    assertThat(cluster.catalog().cluster().lost()).hasSize(2);
+    assertEveryCopyGoesOnWithAllRows();
+  }
+
+  @Test
+  void aCatalogIsNotKeptWithoutTheRowsThatItRestsOn() throws IOException {
+    cluster.makePrimary(0, "b");
+    awaitOnDisk(1);
+    cluster.stop("a");
+    Path wal = DataPlace.LOG.in(cluster.dataOf("a"));
+    Path older = Files.move(wal, folder.resolve("older"));
+    cluster.start("a");
+    Futures.await(
+        cluster
+            .host("b")
+            .write(0, ShardWrite.streamed(TABLE, ShardHostTest.rows(-5, 5), List.of())));
+    cluster.commit(new Command.Note("later", "", "", null));
+    cluster.stop("a");
+    FileTrees.delete(wal);
+    FileTrees.delete(DataPlace.SHARDS.in(cluster.dataOf("a")));
+    Files.move(older, wal);
+
+    recover();
+
+    assertThat(cluster.catalog().placement(0).epochs())
+        .noneMatch(epoch -> epoch.primary().equals("b"));
+    assertEveryCopyGoesOnWithAllRows();
+  }
+
+  @Test
+  void rowsOfATableThatNoCatalogOnTheDiskHasAreDropped() throws IOException {
+    var _ =
+        cluster
+            .host("a")
+            .write(0, ShardWrite.streamed(TABLE + 1, ShardHostTest.rows(0, 5), List.of()));
+    awaitOnDisk(2);
+
+    recover();
+
+    assertEveryCopyGoesOnWithAllRows();
+    assertThat(store("a", 0).hasStreamedRows(TABLE + 1)).isFalse();
+  }
+
+  private void recover() throws IOException {
+    cluster.stopAll();
+    cluster.deaf.clear();
+    FileTrees.delete(cluster.dataOf("b"));
+    FileTrees.delete(cluster.dataOf("c"));
+    cluster.recoverFrom(log, "a");
+  }
+
+  private void assertEveryCopyGoesOnWithAllRows() throws IOException {
+    cluster.start("b");
+    cluster.start("c");
+    cluster.catalog().placements().forEach(shard -> cluster.makePrimary(shard.shard(), "b"));
+    write("b");
+    List.of("a", "b", "c").forEach(this::assertHasAllRows);
+    cluster.stop("a");
+    cluster.start("a");
+    assertHasAllRows("a");
+  }
+
+  private void assertHasAllRows(String node) {
+    Sight sight = Sight.at(cluster.time(), cluster.catalog()::loadStates);
+    List<Long> amounts = new ArrayList<>();
+    for (var shard : cluster.catalog().placements()) {
+      store(node, shard.shard())
+          .scan(TABLE, TimeRange.ALL, sight, row -> amounts.add((Long) row.value(0)));
+    }
+    assertThat(amounts)
+        .as(node)
+        .containsExactlyInAnyOrderElementsOf(LongStream.range(0, rowsWritten).boxed().toList());
+  }
+
+  private void awaitOnDisk(long position) {
+    await()
+        .atMost(PATIENCE)
+        .until(() -> cluster.host("a").reports().getFirst().heldThrough() >= position);
+  }
+
+  private ShardStore store(String node, int shard) {
+    return Futures.await(cluster.host(node).awaitReadable(shard, cluster.time(), PATIENCE));
+  }
+
+  private void write(String node) {
+    Futures.await(cluster.host(node).write(0, next()));
+  }
+
+  private ShardWrite next() {
+    rowsWritten += 10;
+    return ShardWrite.streamed(TABLE, ShardHostTest.rows(rowsWritten - 10, 10), List.of());
+  }
+}

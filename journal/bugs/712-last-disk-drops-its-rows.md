@@ -1,0 +1,23 @@
+# A recovery dropped rows that the last disk had, or stopped at them
+
+**Found by** a tester (a model), among the known issues.
+
+**How it showed.** Two disks of three were lost while the third's registry log was behind its shards. The recovery dropped the acknowledged rows in between. If a store had flushed them, the survivor stopped for good.
+
+**Cause.** The recovery went by the registry's log alone. [Moving its positions up to the stores'](012-two-disks-of-three.md#copies-that-were-ahead) had been ruled out, since the rows may rest on tables, fields, epochs and splits that only lost entries defined.
+
+**Fix.** The disk now has those too. From level 5 on, each node of a cluster of two or three keeps the newest catalog that it was fed, and no manifest changes before that is synced.
+A recovery takes that catalog whole, and each shard's position from the survivor's stores and write-ahead log. Entries whose cut never arrived get one in the lost time, which keeps them within their deadlines.
+
+**Not chosen.** Keeping only the changes since the log's end. The chain breaks whenever a node is fed a whole catalog, and does not fit a log that ends in entries which were never committed.
+
+**What is left.**
+
+- A later catalog is refused if any shard lacks what was accepted by then, or it could show half a load. A store that flushed under it then still stops. A log with that catalog would strand the other shard: the rows are on no disk.
+- The disk can't tell an entry that the others acknowledged from one that they refused in an epoch which it never heard of. Both are kept, under the recovery's gap.
+- In a larger cluster other copies survive and may disagree, so it still goes by the log.
+- A store that comes from a peer can be ahead of the feed for a moment. A definition in that moment, with both other disks lost in it, is not covered.
+
+**Tests.** `SalvageTest`; `LastDiskTest`, which had expected the row to be gone.
+
+**Cost.** In such a cluster, a flush that follows a change of the catalog first waits for it to be encoded and synced. Otherwise that takes at most a hundredth of one thread. One new change, two new steps of the ledger, and a field of an epoch.
