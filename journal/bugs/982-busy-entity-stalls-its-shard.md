@@ -8,6 +8,8 @@
 
 **Fix.** A stored record has no say if it is dated no later than the new ones and known to precede them. `Newcomers` leaves those out, and files that were complete before the new records were written are not read.
 
-**Tests.** `TopicMishapsTest.aViewsRecordIsStoredWithoutReadingItsEntitysPast` counts allocated bytes. A source's case is an expected failure there.
+A source's change retracts its id at every other time, so `IdFinder` passes over all that was accepted before the id's last stored change. A doubt covers only the times of the records that may have the last word.
 
-**Limit.** A write still visits its entity's deletions, and its notes from the record's own event time on. In a source it visits all of the row's: at 432,000, other writes took 0.1 s in the median, down from 6 s, but once 7 s. Release 0.4.0 took 0.02 s.
+**Tests.** `TopicMishapsTest.aViewsRecordIsStoredWithoutReadingItsEntitysPast` counts allocated bytes.
+
+**Limit.** A write still visits its entity's deletions, and its notes from the record's own event time on. In a source it visits the row's last write, and for a new id the hashes of all its entity's ids.

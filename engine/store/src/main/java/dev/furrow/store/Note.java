@@ -16,6 +16,14 @@ public record Note(long time, RowId id, long acceptedAt, Provenance provenance) 
     return provenance.sharesPartitionWith(record) && !record.follows(provenance);
   }
 
+  /** Whether their order is unknown, and one has no timestamp that counts. */
+  public boolean isUntimedBeside(Note other) {
+    return (provenance.clock() == Provenance.Clock.DOUBTED
+            || other.provenance.clock() == Provenance.Clock.DOUBTED)
+        && !precedes(other)
+        && !other.precedes(this);
+  }
+
   /** See {@link Provenance#precedes}. */
   public boolean precedes(Note other) {
     return provenance.precedes(acceptedAt, other.provenance, other.acceptedAt);

@@ -33,6 +33,10 @@ public final class Rivals {
     }
   }
 
+  public void addAll(Rivals later) {
+    later.heads.forEach(this::add);
+  }
+
   public Verdict judge(Note note) {
     Note own = headOf(note);
     if (own != null && !own.precedes(note)) {

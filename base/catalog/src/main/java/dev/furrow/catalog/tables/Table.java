@@ -11,7 +11,6 @@ import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Omissible;
-import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.TableSchema;
 import java.time.Duration;
 import java.util.HashSet;
@@ -110,19 +109,6 @@ public record Table(
   /** Whether it is declared a change feed, whose updates don't name a row's former entity. */
   public boolean hasFixedEntity() {
     return stream != null && Boolean.TRUE.equals(stream.fixedEntity());
-  }
-
-  /**
-   * What a streamed row of a source does. Null if it is a plain event.
-   *
-   * @param isFlagged whether it has {@code __deleted}
-   */
-  public @Nullable Provenance asChange(Provenance record, boolean isFlagged, boolean isRetraction) {
-    if (!isFlagged && !(record.isJudged() && hasFixedEntity())) {
-      return null;
-    }
-    return record.as(
-        isRetraction && !isFlagged ? Provenance.Kind.RETRACTION : Provenance.Kind.CHANGE);
   }
 
   /** The fields that its definition calls optional, in the table's order. */

@@ -4,10 +4,11 @@ import dev.furrow.core.Times;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The record that a streamed row came from. A view's rows from a topic have one, and so do the
- * events of a change feed. A replayed record keeps its own.
+ * The record that a streamed row came from. A plain source keeps only a {@link Postmark} of it. A
+ * replayed record keeps its own.
  *
  * @param topic tells a topic from one that was recreated under its name
  * @param epoch that of the leader that wrote it, since a truncation gives offsets out again
@@ -40,7 +41,9 @@ public record Provenance(
     /** Replaces a source's event of the same id, whatever its time. */
     CHANGE,
     /** Takes a change feed's row away at one time only. */
-    RETRACTION
+    RETRACTION,
+    /** Replaces or retracts a plain source's event of the same time and id. */
+    EVENT
   }
 
   /** What {@link #writtenAt} is worth. Their order is stored. */
@@ -53,7 +56,7 @@ public record Provenance(
     TRUSTED
   }
 
-  /** What a view's record has to do with the others under its key. Their order is stored. */
+  /** What a record has to do with the others under its key. Their order is stored. */
   public enum KeyRole {
     /** Nothing, as the topic is no change feed. */
     NONE,
@@ -61,7 +64,7 @@ public record Provenance(
     ROW,
     /** They may be. */
     UNKNOWN,
-    /** They are of rows that each keep their time. */
+    /** They are of rows that each keep their time, as in any plain source. */
     SHARED;
 
     public boolean mayNameRow() {
@@ -146,13 +149,39 @@ public record Provenance(
         kind, topic, partition, epoch, offset, writtenAt, key, worth, meaning, isInTurn);
   }
 
+  /**
+   * As what it does to a source. Null for a plain event at level 4.
+   *
+   * @param isFlagged whether its row has {@code __deleted}
+   */
+  public @Nullable Provenance inSource(
+      boolean isChangeFeed, boolean isFlagged, boolean isRetraction) {
+    if (!isFlagged && !isJudged()) {
+      return null;
+    }
+    if (isJudged() && !isChangeFeed) {
+      return asPlain(isFlagged ? Kind.CHANGE : Kind.EVENT);
+    }
+    return as(isRetraction && !isFlagged ? Kind.RETRACTION : Kind.CHANGE);
+  }
+
+  /** As a plain source's record, whose key says nothing. */
+  public Provenance asPlain(Kind other) {
+    return new Provenance(
+        other, topic, partition, epoch, offset, writtenAt, NO_KEY, clock, KeyRole.SHARED, isInTurn);
+  }
+
+  public boolean isOfPlainSource() {
+    return role == KeyRole.SHARED && isOfSource();
+  }
+
   public Provenance inTurn(boolean is) {
     return new Provenance(kind, topic, partition, epoch, offset, writtenAt, key, clock, role, is);
   }
 
   /** For a row of a log entry. Only a shard itself gives a view a {@link Kind#RETRACTION}. */
   public boolean isOfSource() {
-    return kind == Kind.CHANGE || kind == Kind.RETRACTION;
+    return kind == Kind.CHANGE || kind == Kind.RETRACTION || kind == Kind.EVENT;
   }
 
   public boolean isJudged() {

@@ -176,6 +176,19 @@ public final class RowBatch {
     for (int row = 0; row < size; row++) {
       all[row] = ofRow.apply(row);
     }
+    return with(availableAt, all);
+  }
+
+  /** A source's posted rows, so that they take their place among its records. */
+  public RowBatch asPosted(boolean isChangeFeed) {
+    return withProvenances(
+        row ->
+            Provenance.POSTED_NOW.inSource(
+                isChangeFeed, provenance(row) != null, isRetraction(row)));
+  }
+
+  /** The same rows, with other values of {@link #availableAt} and {@link #provenance}. */
+  public RowBatch with(long @Nullable [] cells, @Nullable Provenance @Nullable [] all) {
     return new RowBatch(
         types,
         size,
@@ -185,7 +198,7 @@ public final class RowBatch {
         numericIds,
         textIds,
         retractions,
-        availableAt,
+        cells,
         all,
         columns);
   }

@@ -6,16 +6,20 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.store.Note;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.RowId;
 import dev.furrow.store.bytes.Health;
+import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -23,6 +27,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Finds an entity's events by id alone. No index leads there, so it reads all of their ids. */
 public final class IdFinder {
@@ -37,6 +42,9 @@ public final class IdFinder {
       NavigableSet<Long> streamed, NavigableSet<Long> batched, Set<Long> published) {}
 
   private record Identity(RowId id, long time) {}
+
+  private static final Comparator<BlockView> NEWEST_FIRST =
+      Comparator.comparingLong((BlockView block) -> block.maxAccepted).reversed();
 
   private final BlockSet blocks = new BlockSet();
   private final Health health;
@@ -55,10 +63,15 @@ public final class IdFinder {
     Map<RowId, Places> found = new HashMap<>();
     ids.forEach(id -> found.put(id, new Places(new TreeSet<>(), new TreeSet<>(), new TreeSet<>())));
     Map<Identity, Version> newest = new HashMap<>();
+    Long2LongMap from = acceptedFrom(ids, Times.BEGINNING);
+    if (table.has(Companion.CHANGES) && from.size() == ids.size()) {
+      skipReplaced(table, entity, ids, from);
+    }
     visit(
         table,
         entity,
         ids,
+        from,
         (id, version) -> {
           Places places = requireNonNull(found.get(id));
           Identity identity = new Identity(id, version.time());
@@ -80,36 +93,92 @@ public final class IdFinder {
     return found;
   }
 
-  /** Visits what a companion table has for those ids, in no order. */
-  public void notes(Table notes, EntityKey entity, Set<RowId> ids, Consumer<Note> visitor) {
+  /**
+   * A change that is stored retracts its id at every other time. So where an id's last row is one,
+   * no older version counts, though it may have millions.
+   */
+  private void skipReplaced(Table table, EntityKey entity, Set<RowId> ids, Long2LongMap from) {
+    Long2LongMap lastAccepted = acceptedFrom(ids, Times.BEGINNING);
+    Map<Identity, Long> rows = new HashMap<>();
+    visit(
+        table,
+        entity,
+        ids,
+        lastAccepted,
+        (id, version) -> {
+          if (version.block().loadId == LoadState.STREAMED && !version.isRetraction()) {
+            lastAccepted.put(id.hash(), version.loggedAt());
+            rows.put(new Identity(id, version.time()), version.loggedAt());
+          }
+        });
+    visit(
+        table.companion(Companion.CHANGES),
+        entity,
+        ids,
+        lastAccepted,
+        (id, note) -> {
+          if (rows.getOrDefault(new Identity(id, note.time()), Times.NEVER) == note.loggedAt()
+              && NoteFinder.read(note.block().columns(), note.row()).provenance().kind()
+                  == Provenance.Kind.CHANGE) {
+            from.put(id.hash(), note.loggedAt());
+          }
+        });
+  }
+
+  /** Visits what a companion table has accepted for those ids from some time on, in no order. */
+  public void notes(
+      Table notes, EntityKey entity, Set<RowId> ids, long from, Consumer<Note> visitor) {
     visit(
         notes,
         entity,
         ids,
+        acceptedFrom(ids, from),
         (_, at) -> visitor.accept(NoteFinder.read(at.block().columns(), at.row())));
   }
 
+  private static Long2LongMap acceptedFrom(Set<RowId> ids, long time) {
+    Long2LongMap byHash = new Long2LongOpenHashMap(ids.size());
+    byHash.defaultReturnValue(Times.NEVER);
+    ids.forEach(id -> byHash.put(id.hash(), time));
+    return byHash;
+  }
+
+  /**
+   * Goes roughly from the newest version to the oldest.
+   *
+   * @param from by the hash of an id, the earliest acceptance of its streamed versions that are
+   *     wanted. The visitor may raise it.
+   */
   private void visit(
-      Table table, EntityKey entity, Set<RowId> ids, BiConsumer<RowId, Version> visitor) {
+      Table table,
+      EntityKey entity,
+      Set<RowId> ids,
+      Long2LongMap from,
+      BiConsumer<RowId, Version> visitor) {
     // Copies purge at different moments, and must find the same.
     long erasedAt = table.erased().erasedAt(entity, now);
-    LongSet wanted = new LongOpenHashSet();
-    ids.forEach(id -> wanted.add(id.hash()));
     try (Table.Pinned pinned = table.pin(health, _ -> true)) {
       blocks.reset(table.dictionaries(), Times.BEGINNING, Times.NEVER);
       pinned.parts().forEach(part -> part.find(entity, blocks));
-      for (int i = 0; i < blocks.size(); i++) {
-        BlockView block = blocks.get(i);
+      List<BlockView> newestFirst =
+          IntStream.range(0, blocks.size()).mapToObj(blocks::get).sorted(NEWEST_FIRST).toList();
+      for (BlockView block : newestFirst) {
+        boolean isStreamed = block.loadId == LoadState.STREAMED;
+        if (isStreamed && from.values().longStream().allMatch(time -> time > block.maxAccepted)) {
+          continue;
+        }
         Columns rows = block.columns();
         hashes = hashes.length < block.rows ? new long[block.rows] : hashes;
         rows.copyIdHashes(0, block.rows, hashes);
-        for (int row = 0; row < block.rows; row++) {
-          if (wanted.contains(hashes[row])
+        for (int row = block.rows - 1; row >= 0; row--) {
+          long least = from.get(hashes[row]);
+          if (least != Times.NEVER
+              && (!isStreamed || rows.cell(Columns.ACCEPTED, row) >= least)
               && ids.contains(RowId.of(rows, row))
               && !ErasedRows.covers(
                   erasedAt,
                   block.time(row),
-                  block.loadId == LoadState.STREAMED
+                  isStreamed
                       ? rows.cell(Columns.ACCEPTED, row)
                       : publishedAt.applyAsLong(block.loadId))) {
             visitor.accept(RowId.of(rows, row), Version.of(block, row, 0));

@@ -53,7 +53,10 @@ final class Outcome {
    */
   private final NavigableMap<Long, Long> held = new TreeMap<>();
 
-  private final Map<Long, Long> heldAt = new HashMap<>();
+  private final Map<Long, List<Long>> heldAt = new HashMap<>();
+
+  /** The rows from before the first that says so may be its database's too. */
+  private boolean isChangeFeed;
 
   private @Nullable Deletion ofEntity;
   private boolean isGone;
@@ -97,12 +100,13 @@ final class Outcome {
    * Whether a row is served in place of a later one, which only another row's deletion has taken.
    */
   boolean buriesRow() {
-    return last() instanceof Put put && held.higherKey(put.time()) != null;
+    return isChangeFeed && last() instanceof Put put && held.higherKey(put.time()) != null;
   }
 
   private void release(RecordKey key, long time) {
-    if (key.role() == Provenance.KeyRole.ROW && heldAt.remove(key.hash()) instanceof Long former) {
-      held.remove(former, key.hash());
+    if (key.role() == Provenance.KeyRole.ROW
+        && heldAt.remove(key.hash()) instanceof List<Long> former) {
+      former.forEach(at -> held.remove(at, key.hash()));
     }
     held.remove(time);
   }
@@ -129,10 +133,10 @@ final class Outcome {
     if (put.key() instanceof RecordKey key && (version == null || !version.isRetraction())) {
       answer(key, put.time());
       release(key, put.time());
-      if (key.role() != Provenance.KeyRole.NONE
-          && owned.stream().noneMatch(range -> range.contains(put.time()))) {
+      isChangeFeed |= key.role() != Provenance.KeyRole.NONE;
+      if (owned.stream().noneMatch(range -> range.contains(put.time()))) {
         held.put(put.time(), key.hash());
-        heldAt.put(key.hash(), put.time());
+        heldAt.computeIfAbsent(key.hash(), _ -> new ArrayList<>(1)).add(put.time());
       }
     } else if (put.key() == null || put.key().role() == Provenance.KeyRole.NONE) {
       held.remove(put.time());

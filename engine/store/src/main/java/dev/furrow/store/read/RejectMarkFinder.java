@@ -6,6 +6,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Postmark;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.TableSchema;
@@ -143,7 +144,7 @@ public final class RejectMarkFinder {
                       .filter(note -> note.id().equals(id) && note.acceptedAt() == acceptedAt)
                       .map(note -> isLater(note, mark))
                       .reduce(Boolean::logicalOr)
-                      .orElse(true))
+                      .orElse(isPostmarkedLater(slice, row, mark)))
               && !hasNote.test(tables.apply(TableSchema.REPLAYED_ID))
               && (notedIn.isEmpty() || notedIn.stream().map(table::companion).anyMatch(hasNote));
         }
@@ -157,6 +158,16 @@ public final class RejectMarkFinder {
     return note.provenance().kind() != Provenance.Kind.RETRACTION
         && requireNonNull(mark.record())
             .precedes(mark.acceptedAt(), note.provenance(), note.acceptedAt());
+  }
+
+  /** A row without a postmark counts as later. */
+  private static boolean isPostmarkedLater(BlockSlice slice, int row, RejectMark mark) {
+    long cell = Arrival.stampOf(slice.block(), row);
+    long acceptedAt = slice.acceptedAt(row);
+    Provenance record = requireNonNull(mark.record());
+    return cell == Times.NEVER
+        || record.precedes(
+            mark.acceptedAt(), new Postmark(cell, acceptedAt).nearest(record, true), acceptedAt);
   }
 
   private Stream<Note> notes(Table table, RejectMark mark, TimeRange times, Sight sight) {

@@ -140,7 +140,9 @@ final class Settler {
   }
 
   private static boolean isEcho(Rows rows, int row) {
-    return rows.sameCell(Columns.AVAILABLE, row - 1, row)
+    // In a view, that cell tells a deletion from a row of nulls. An event's is only its postmark.
+    boolean isEvent = !rows.hasNumericId(row) || rows.cell(Columns.ID, row) != 0;
+    return (isEvent || rows.sameCell(Columns.AVAILABLE, row - 1, row))
         && rows.hasSameValues(row - 1, rows, row, rows.dictionaries());
   }
 }

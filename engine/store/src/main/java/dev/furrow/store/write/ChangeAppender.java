@@ -3,6 +3,7 @@ package dev.furrow.store.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Provenance.Kind;
 import dev.furrow.core.rows.RowBatch;
@@ -23,7 +24,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -44,31 +47,19 @@ final class ChangeAppender {
     final Places places;
     final Rivals changes = new Rivals();
 
-    /** Those that its records have named. */
+    /** Those of its records that may have the last word. */
     final LongSet times = new LongOpenHashSet();
 
     private final Map<Long, Rivals> retractions = new HashMap<>();
-    private @Nullable Provenance anyRecord;
 
-    /** Whether a doubt may have been noted and not ended. */
-    boolean mayBeInDoubt;
+    /** The times at which a doubt is noted. */
+    final NavigableSet<Long> doubted = new TreeSet<>();
 
     /** Its last change that this write has stored. */
     @Nullable Integer lastRow;
 
     Event(Places places) {
       this.places = places;
-    }
-
-    /** For every stored record, whether or not it can still have a say. */
-    void recall(Note note) {
-      Provenance record = note.provenance();
-      times.add(note.time());
-      mayBeInDoubt |=
-          anyRecord != null
-              && (anyRecord.topic() != record.topic()
-                  || anyRecord.partition() != record.partition());
-      anyRecord = record;
     }
 
     Rivals retractionsAt(long time) {
@@ -109,10 +100,14 @@ final class ChangeAppender {
                   .places(table, entity, ids)
                   .forEach((id, places) -> own.put(id, new Event(places)));
               own.forEach((id, event) -> events.put(new Identity(entity, id), event));
+              if (table.has(Companion.DOUBTED)) {
+                finder
+                    .places(table.companion(Companion.DOUBTED), entity, ids)
+                    .forEach((id, at) -> requireNonNull(own.get(id)).doubted.addAll(at.streamed()));
+              }
               Newcomers fresh = requireNonNull(newcomers.get(entity));
               Consumer<Note> weigh =
                   note -> {
-                    requireNonNull(own.get(note.id())).recall(note);
                     if (!isJudged || fresh.mayYieldTo(note)) {
                       known
                           .computeIfAbsent(new Identity(entity, note.id()), _ -> new ArrayList<>())
@@ -120,7 +115,8 @@ final class ChangeAppender {
                     }
                   };
               if (isJudged || isReplay) {
-                finder.notes(table.companion(Companion.CHANGES), entity, ids, weigh);
+                long from = isJudged ? fresh.rivalsAcceptedFrom() : Times.BEGINNING;
+                finder.notes(table.companion(Companion.CHANGES), entity, ids, from, weigh);
               }
             });
     known.forEach(
@@ -173,14 +169,10 @@ final class ChangeAppender {
     }
     if (verdict == Verdict.IN_DOUBT || (isChange && againstRetractions == Verdict.IN_DOUBT)) {
       event.times.longStream().sorted().forEach(time -> write.doubt(row, time));
-      event.mayBeInDoubt = true;
-    } else if (isChange && event.mayBeInDoubt && write.has(Companion.DOUBTED)) {
-      event
-          .times
-          .longStream()
-          .sorted()
-          .forEach(time -> write.endNote(Companion.DOUBTED, row, time));
-      event.mayBeInDoubt = false;
+      event.doubted.addAll(event.times);
+    } else if (isChange && !note.provenance().isOfPlainSource()) {
+      event.doubted.forEach(time -> write.endNote(Companion.DOUBTED, row, time));
+      event.doubted.clear();
     }
   }
 
@@ -247,6 +239,7 @@ final class ChangeAppender {
         table.companion(Companion.CHANGES),
         entity,
         ids,
+        Times.BEGINNING,
         note -> byId.computeIfAbsent(note.id(), _ -> new ArrayList<>()).add(note));
     return byId;
   }

@@ -52,6 +52,7 @@ public final class LogApplier {
   private final MemoryBudget budget;
   private final Health health;
   private final Appender appender;
+  private final PlainEvents plainEvents;
   private final HiddenCounts hidden;
   private final RecentWrites recent;
   private final Map<Integer, Lanes> streams = new ConcurrentHashMap<>();
@@ -85,6 +86,7 @@ public final class LogApplier {
     tails = budget.tails.newShare();
     others = budget.others.newShare();
     appender = new Appender(budget, tables);
+    plainEvents = new PlainEvents(tables, appender, health);
     hidden = new HiddenCounts(state.rowsWhileSealed(), loads, health);
     recent = new RecentWrites(state.recentWrites());
     lastFrozen = state.progress();
@@ -207,16 +209,20 @@ public final class LogApplier {
   }
 
   private void append(Table table, ShardWrite write, long acceptedAt) {
-    RowBatch rows = write.rows();
     boolean isStreamed = write.loadId() == LoadState.STREAMED;
-    if (isStreamed && rows.hasProvenances()) {
-      NotedWrite noted = new NotedWrite(table, new Scans(table, health), rows, acceptedAt);
+    RowBatch rows = isStreamed ? plainEvents.settle(table, write, acceptedAt) : write.rows();
+    if (rows.size() == 0) {
+      return;
+    }
+    boolean mayEndDoubt = table.has(Companion.DOUBTED) && table.has(Companion.RECORDS);
+    if (isStreamed && (rows.hasProvenances() || mayEndDoubt)) {
+      NotedWrite noted = new NotedWrite(table, health, rows, acceptedAt);
       List<Provenance> records =
           IntStream.range(0, rows.size())
               .boxed()
               .flatMap(row -> Stream.ofNullable(rows.provenance(row)))
               .toList();
-      boolean isJudged = records.stream().anyMatch(Provenance::isJudged);
+      boolean isJudged = records.isEmpty() || records.stream().anyMatch(Provenance::isJudged);
       if (records.stream().anyMatch(Provenance::isOfSource)) {
         changeAppender(noted).stream(isJudged, write.replay() != null);
       } else {
@@ -226,7 +232,7 @@ public final class LogApplier {
       return;
     }
     if (!isStreamed && table.has(Companion.CHANGES)) {
-      NotedWrite noted = new NotedWrite(table, new Scans(table, health), rows, acceptedAt);
+      NotedWrite noted = new NotedWrite(table, health, rows, acceptedAt);
       changeAppender(noted).checkStaged();
       noted.appendTo(tables, appender);
     }

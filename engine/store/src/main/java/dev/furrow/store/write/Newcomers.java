@@ -40,8 +40,9 @@ final class Newcomers {
         (held, _) -> note.precedes(held) ? note : held);
     firstTime = Math.min(firstTime, note.time());
     lastTime = Math.max(lastTime, note.time());
-    firstWrittenAt = Math.min(firstWrittenAt, record.writtenAt());
-    areInTurn &= record.isInTurn();
+    firstWrittenAt =
+        Math.min(firstWrittenAt, record.isPosted() ? note.acceptedAt() : record.writtenAt());
+    areInTurn &= record.isInTurn() || record.isPosted();
     mayMove |= record.role().mayNameRow();
     needAllKeys |=
         record.kind() == Provenance.Kind.ENTITY_DELETED && record.role() != Provenance.KeyRole.NONE;

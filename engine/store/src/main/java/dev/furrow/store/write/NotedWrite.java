@@ -2,14 +2,14 @@ package dev.furrow.store.write;
 
 import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
-import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
-import dev.furrow.store.Loads;
 import dev.furrow.store.Note;
-import dev.furrow.store.Sight;
 import dev.furrow.store.block.RowId;
+import dev.furrow.store.bytes.Health;
+import dev.furrow.store.read.RecentVersions;
 import dev.furrow.store.read.Scans;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
@@ -18,7 +18,6 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +25,15 @@ import org.jspecify.annotations.Nullable;
 final class NotedWrite {
   final Table table;
   final Scans scans;
+  final RecentVersions recent;
   final RowBatch rows;
   final long acceptedAt;
   final RowBatch.Builder stored;
   private final Map<Companion, RowBatch.Builder> notes = new EnumMap<>(Companion.class);
 
-  NotedWrite(Table table, Scans scans, RowBatch rows, long acceptedAt) {
-    this.scans = scans;
+  NotedWrite(Table table, Health health, RowBatch rows, long acceptedAt) {
+    scans = new Scans(table, health);
+    recent = new RecentVersions(table, health, acceptedAt);
     this.table = table;
     this.rows = rows;
     this.acceptedAt = acceptedAt;
@@ -49,24 +50,18 @@ final class NotedWrite {
    * @param earlier that version, if it is a row of this write
    */
   boolean repeats(int row, @Nullable Integer earlier) {
+    return repeats(row, earlier, Times.BEGINNING);
+  }
+
+  /** The same, given that that version was not accepted before some time. */
+  boolean repeats(int row, @Nullable Integer earlier, long acceptedFrom) {
     if (earlier != null) {
       return rows.isRetraction(row) == rows.isRetraction(earlier)
           && IntStream.range(0, rows.fieldCount())
               .allMatch(
                   field -> Objects.equals(rows.boxed(field, row), rows.boxed(field, earlier)));
     }
-    AtomicBoolean isSame = new AtomicBoolean();
-    scans.history(
-        rows.entity(row),
-        new TimeRange(rows.eventTime(row), rows.eventTime(row) + 1),
-        Sight.at(acceptedAt, Loads.NONE),
-        version -> {
-          if (version.id().toString().equals(rows.idText(row))) {
-            isSame.set(!version.differsFrom(rows, row));
-          }
-          return true;
-        });
-    return isSame.get();
+    return recent.endWith(rows, row, acceptedFrom);
   }
 
   /** A row's entity and id at a time, as a retraction. */

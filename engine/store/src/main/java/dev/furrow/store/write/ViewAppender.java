@@ -12,6 +12,8 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.store.Note;
 import dev.furrow.store.Rivals;
 import dev.furrow.store.Rivals.Verdict;
+import dev.furrow.store.block.Columns;
+import dev.furrow.store.block.RowId;
 import dev.furrow.store.read.Scans;
 import dev.furrow.store.table.Companion;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -39,6 +42,8 @@ final class ViewAppender {
     /** Those that may undo a version at a later time. */
     final List<Note> undoing = new ArrayList<>();
 
+    final List<Note> deletions = new ArrayList<>();
+
     /** By event time, the rows that none has undone. */
     final NavigableMap<Long, Note> standing = new TreeMap<>();
   }
@@ -53,6 +58,19 @@ final class ViewAppender {
 
     /** The event times that have had a record, among those of this write. */
     final Set<Long> named = new HashSet<>();
+
+    /** By event time, the last row that was posted while a record may have been on its way. */
+    final Map<Long, Note> posted = new HashMap<>();
+
+    /** A read sets a deletion against posted rows itself. */
+    Verdict judge(Note note) {
+      Rivals rivals = new Rivals();
+      rivals.addAll(at(note.time()));
+      if (!note.provenance().isDeletion() && posted.get(note.time()) instanceof Note post) {
+        rivals.add(post);
+      }
+      return rivals.judge(note);
+    }
 
     Rivals at(long time) {
       return byTime.computeIfAbsent(time, _ -> new Rivals());
@@ -78,6 +96,9 @@ final class ViewAppender {
       named.add(note.time());
       Keyed key = keyOf(note);
       key.rivals.add(note);
+      if (note.provenance().isDeletion()) {
+        key.deletions.add(note);
+      }
       if (note.provenance().role().mayNameRow()) {
         key.undoing.add(note);
       }
@@ -104,7 +125,7 @@ final class ViewAppender {
    * @param isReplay only then did level 4 ask whether the shard had later records
    */
   void stream(boolean isJudged, boolean isReplay) {
-    Map<EntityKey, History> histories = isJudged ? histories() : Map.of();
+    Map<EntityKey, History> histories = isJudged ? histories(isReplay) : Map.of();
     for (int row = 0; row < rows.size(); row++) {
       if (!(rows.provenance(row) instanceof Provenance given)) {
         write.stored.add(rows, row);
@@ -129,7 +150,7 @@ final class ViewAppender {
   }
 
   private void apply(int row, Note note, History history) {
-    Verdict verdict = history.at(note.time()).judge(note);
+    Verdict verdict = history.judge(note);
     if (verdict == Verdict.IN_DOUBT && !changesNothing(row, note, history)) {
       write.doubt(row, note.time());
     } else if (verdict == Verdict.NEWEST
@@ -144,6 +165,7 @@ final class ViewAppender {
     Keyed key = history.keyOf(note);
     boolean isLastOfKey = key.rivals.judge(note) == Verdict.NEWEST;
     history.add(note);
+    judgeReturns(row, note, history, isLastOfKey);
     if (note.provenance().role().mayNameRow()) {
       for (Note version : List.copyOf(key.standing.tailMap(note.time(), false).values())) {
         undo(row, version, note, history);
@@ -156,20 +178,52 @@ final class ViewAppender {
     }
   }
 
+  /**
+   * A row that is dated before its key's deletion counts only if it was written after. A read tries
+   * two orders, but without timestamps both may be wrong.
+   */
+  private void judgeReturns(int row, Note note, History history, boolean isLastOfKey) {
+    Keyed key = history.keyOf(note);
+    if (note.provenance().isDeletion()) {
+      if (key.standing.headMap(note.time()).values().stream().anyMatch(note::isUntimedBeside)) {
+        write.doubt(row, note.time());
+      }
+      return;
+    }
+    for (Note deletion : key.deletions) {
+      long time = deletion.time();
+      if (time > note.time() && deletion.isUntimedBeside(note)) {
+        write.doubt(row, time);
+      } else if (time > note.time()
+          && isLastOfKey
+          && write.has(Companion.DOUBTED)
+          && history.at(time).areLike(deletion.provenance())) {
+        write.endNote(Companion.DOUBTED, row, time);
+      }
+    }
+  }
+
   private boolean changesNothing(int row, Note note, History history) {
     Provenance record = note.provenance();
     return history.at(note.time()).areLike(record)
-        && (record.isDeletion() || history.keyOf(note).standing.containsKey(note.time()))
+        && (record.isDeletion()
+            || history.posted.containsKey(note.time())
+            || history.keyOf(note).standing.containsKey(note.time()))
         && write.repeats(row, history.lastRows.get(note.time()));
   }
 
   /** Settles a version against a record under its key that is dated earlier. */
   private void undo(int row, Note version, Note record, History history) {
     long time = version.time();
-    if (record.precedes(version) || history.at(time).haveReplaced(version)) {
+    Note post = history.posted.get(time);
+    if (record.precedes(version)
+        || history.at(time).haveReplaced(version)
+        || (post != null && record.precedes(post))) {
       return;
     }
-    if (record.provenance().role() == KeyRole.ROW && version.precedes(record)) {
+    if (record.provenance().role() == KeyRole.ROW
+        && version.precedes(record)
+        && (post == null || post.precedes(record))) {
       Provenance retraction = record.provenance().as(Kind.RETRACTION).inTurn(false);
       write.stored.add(write.retraction(row, time).availableAt(retraction.link()));
       write.note(Companion.RECORDS, row, time, retraction.cells());
@@ -179,11 +233,39 @@ final class ViewAppender {
     history.keyOf(version).standing.remove(time);
   }
 
-  private Map<EntityKey, History> histories() {
+  /** A replay has looked at the posted rows already, and may have been told to overwrite them. */
+  private Map<EntityKey, History> histories(boolean isReplay) {
     Map<EntityKey, History> histories = new HashMap<>();
     Newcomers.byEntity(write)
-        .forEach((entity, own) -> histories.put(entity, historyOf(entity, own)));
+        .forEach(
+            (entity, own) -> {
+              History history = historyOf(entity, own);
+              if (!isReplay) {
+                findPosted(entity, own, history.posted);
+              }
+              histories.put(entity, history);
+            });
     return histories;
+  }
+
+  /** They have no note, and no link to one. */
+  private void findPosted(EntityKey entity, Newcomers own, Map<Long, Note> byTime) {
+    write.recent.visit(
+        entity,
+        new TimeRange(own.firstTime(), own.reach().to()),
+        own.rivalsAcceptedFrom(),
+        (stored, row) -> {
+          if (!stored.isPresent(Columns.AVAILABLE, row)) {
+            long time = stored.cell(Columns.TIME, row);
+            Note post =
+                new Note(
+                    time,
+                    RowId.of(stored, row),
+                    stored.cell(Columns.ACCEPTED, row),
+                    Provenance.POSTED_NOW);
+            byTime.merge(time, post, BinaryOperator.maxBy(Note.AS_ACCEPTED));
+          }
+        });
   }
 
   /** An entity may have millions of records, so this leaves out those that can have no say. */

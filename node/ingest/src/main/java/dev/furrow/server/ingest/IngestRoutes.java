@@ -16,7 +16,6 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
-import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
@@ -243,15 +242,12 @@ public final class IngestRoutes implements RouteGroup {
   /** A posted change takes its place among a topic's by its acceptance. */
   private RowBatch asChanges(Table table, RowBatch rows) {
     if (table.kind() != Table.Kind.SOURCE
-        || !(table.hasFixedEntity() || rows.hasProvenances())
+        || !(table.hasFixedEntity() || table.kafka() != null || rows.hasProvenances())
         || !timeline.catalog().cluster().level().isAtLeast(Level.V0_5)) {
       return rows;
     }
 
-    return rows.withProvenances(
-        row ->
-            table.asChange(
-                Provenance.POSTED_NOW, rows.provenance(row) != null, rows.isRetraction(row)));
+    return rows.asPosted(table.hasFixedEntity());
   }
 
   /** Other shards' rows don't show that one is complete which is refusing its own. */

@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka;
 
-import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -238,8 +237,7 @@ final class Cursor implements AutoCloseable {
     if (feed == null || context.destination().hasErased(row, record.timestamp(), now)) {
       return false;
     }
-    Table table = context.assignment().table();
-    if (Provenances.isNeeded(table, row)) {
+    if (Provenances.isNeeded(context.assignment(), row)) {
       Provenance source =
           Provenances.of(record, topic.identity(), feed.watermark(record.partition()), now)
               .inTurn(context.assignment().level().isAtLeast(Level.V0_5));

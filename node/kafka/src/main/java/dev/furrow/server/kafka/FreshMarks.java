@@ -60,7 +60,9 @@ final class FreshMarks {
     if (record == null || record.kind() == Provenance.Kind.RETRACTION) {
       return mark.earliest() == mark.latest();
     }
-    return record.key() == one.key()
+    return (record.kind() == Provenance.Kind.EVENT
+            ? mark.earliest() == mark.latest()
+            : record.isOfPlainSource() || record.key() == one.key())
         && (mark.record() == null || mark.record().precedes(Times.NEVER, record, Times.NEVER));
   }
 

@@ -54,11 +54,11 @@ final class Provenances {
             : EntityKey.hash(key.array(), key.arrayOffset() + key.position(), key.remaining()));
   }
 
-  /** A source's event needs none, unless it is a change feed's. */
-  static boolean isNeeded(Table table, Row row) {
-    return table.kind() == Table.Kind.STORED_VIEW
-        || row.provenance() != null
-        || table.hasFixedEntity();
+  /** At level 4 a source's event has none, unless it is a change feed's. */
+  static boolean isNeeded(Assignment assignment, Row row) {
+    return assignment.level().isAtLeast(Level.V0_5)
+        || assignment.table().kind() == Table.Kind.STORED_VIEW
+        || row.provenance() != null;
   }
 
   /**
@@ -102,7 +102,8 @@ final class Provenances {
     Table table = assignment.table();
     Provenance record = judge(assignment, source, timestamp, row.eventTime(), form);
     if (table.kind() != Table.Kind.STORED_VIEW) {
-      row.provenance(table.asChange(record, row.provenance() != null, row.isRetraction()));
+      row.provenance(
+          record.inSource(table.hasFixedEntity(), row.provenance() != null, row.isRetraction()));
     } else if (form == Form.ROW || form == Form.RETRACTION) {
       row.provenance(record);
     } else if (!isKeyedBy(row.entityHash(), record, table)

@@ -203,6 +203,7 @@ final class RecordDecoder implements AutoCloseable {
         throw e;
       }
       if (!marksDeletion(value)) {
+        Truncations.refuse(value);
         // This reason goes before any other, since it marks more.
         requireFixedEntity(flags.reader());
         return skippedDespite(e, value);

@@ -114,7 +114,7 @@ final class RejectReplay {
         return Fate.STORED; // There is nothing of it to store.
       }
       fields.check(row, reject.time());
-      if (Provenances.isNeeded(table, row)) {
+      if (Provenances.isNeeded(decoder.assignment(), row)) {
         Provenances.give(
             decoder.assignment(),
             row,

@@ -69,7 +69,7 @@ final class RejectTracer {
     boolean mayMove =
         record.role().mayNameRow()
             || (table.schema().hasIds()
-                && table.asChange(record, flags.hasUpstreamFlag(), false) != null);
+                && (flags.hasUpstreamFlag() || (record.isJudged() && table.hasFixedEntity())));
     // A deletion, or a change feed's new version of an event, may be meant for a row of any time.
     if (!isDeletion && !mayMove) {
       if (timed != null && isTimely) {

@@ -92,6 +92,10 @@ final class ReplayLookup {
     return rows.provenance(row) instanceof Provenance one && one.kind() == Provenance.Kind.CHANGE;
   }
 
+  static boolean isPlainEvent(RowBatch rows, int row) {
+    return rows.provenance(row) instanceof Provenance one && one.kind() == Provenance.Kind.EVENT;
+  }
+
   private final class Search {
     private final ShardStore store;
     private final int tableId;
@@ -149,7 +153,8 @@ final class ReplayLookup {
     }
 
     private Match match(int row, Held held) {
-      Provenance record = rows.provenance(row);
+      // A plain event's record has no note to be compared with.
+      Provenance record = isPlainEvent(rows, row) ? null : rows.provenance(row);
       if (record != null && isOvertaken(row, record, held)) {
         return Match.LATER;
       }

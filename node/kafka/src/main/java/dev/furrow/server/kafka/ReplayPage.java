@@ -199,10 +199,17 @@ final class ReplayPage {
         due.add(candidate);
         done.add(candidate);
       } else if (standing.match() != ReplayLookup.Match.EARLIER
-          && !isJudged(all, candidate.row)
+          && (!isJudged(all, candidate.row) || ReplayLookup.isPlainEvent(all, candidate.row))
           && standing.note() != null
           && !standing.note().isBefore(candidate.latest, oneLog)) {
         done.add(candidate);
+        // The shard lacks only a plain event's offset, so between partitions it decides.
+        if (isJudged(all, candidate.row)
+            && standing.isReplayed()
+            && standing.note() instanceof ReplayNote note
+            && candidate.rejects.stream().noneMatch(one -> one.partition() == note.partition())) {
+          due.add(candidate);
+        }
       } else if (standing.match() == ReplayLookup.Match.SAME) {
         done.add(candidate);
         notes.add(note(all, candidate, standing.isReplayed() ? standing.acceptedAt() : 0));
@@ -285,6 +292,9 @@ final class ReplayPage {
 
   /** A record that overwrites is stored once more, as if the caller had posted its row. */
   private static @Nullable Provenance asPosted(Provenance record) {
+    if (record.isOfPlainSource()) {
+      return Provenance.POSTED_NOW.asPlain(record.kind());
+    }
     return record.isOfSource() ? Provenance.POSTED_NOW.as(record.kind()) : null;
   }
 

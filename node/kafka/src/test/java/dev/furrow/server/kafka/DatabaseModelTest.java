@@ -27,8 +27,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Each value equals that of the database whose changes feed its table, or is marked. None is marked
@@ -60,14 +61,28 @@ class DatabaseModelTest {
     BACKLOG
   }
 
-  @Test
-  void eachValueIsTheDatabasesOrIsMarked(@TempDir Path folder) {
-    String[] seeds = System.getenv().getOrDefault("FURROW_SEEDS", "1-400").split("-", -1);
+  private enum Writers {
+    CONNECTOR,
+    /** A second one reports that the table was truncated. */
+    TWO_CONNECTORS,
+    /** Some changes are posted over HTTP instead. */
+    CONNECTOR_AND_POSTS,
+    APPLICATION,
+    APPLICATION_AND_POSTS
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachValueIsTheDatabasesOrIsMarked(Writers writers, @TempDir Path folder) {
+    String[] seeds =
+        System.getenv()
+            .getOrDefault("FURROW_SEEDS", writers == Writers.CONNECTOR ? "1-400" : "1-100")
+            .split("-", -1);
     List<String> failures = new ArrayList<>();
     String shortest = "";
     int unmarkable = 0;
     for (int seed = Integer.parseInt(seeds[0]); seed <= Integer.parseInt(seeds[1]); seed++) {
-      Story story = new Story(folder.resolve("" + seed), seed);
+      Story story = new Story(folder.resolve("" + seed), seed, writers);
       try (story) {
         story.play();
         unmarkable += story.mayMark() ? 0 : 1;
@@ -106,11 +121,18 @@ class DatabaseModelTest {
     private final Map<Question, Answer> answers = new LinkedHashMap<>();
     private final ModelTopic topic = new ModelTopic();
     private final OneShardNode node;
+    private final boolean posts;
+    private final boolean truncates;
+    private boolean wasTruncated;
     private boolean isMended;
 
-    Story(Path folder, int seed) {
+    Story(Path folder, int seed, Writers writers) {
       random = new Random(new SplittableRandom(seed).nextLong());
-      connector = Debezium.any(random);
+      connector =
+          Debezium.any(
+              random, writers == Writers.APPLICATION || writers == Writers.APPLICATION_AND_POSTS);
+      truncates = writers == Writers.TWO_CONNECTORS;
+      posts = writers == Writers.CONNECTOR_AND_POSTS || writers == Writers.APPLICATION_AND_POSTS;
       reading = Debezium.oneOf(Reading.values(), random);
       spoiler = Debezium.oneOf(Flaw.values(), random);
       for (Mishap mishap : Mishap.values()) {
@@ -133,6 +155,9 @@ class DatabaseModelTest {
       define();
       for (int steps = random.nextInt(3, 50); steps > 0; steps--) {
         change();
+        if (truncates && random.nextInt(20) == 0) {
+          truncate();
+        }
         if (random.nextInt(5) == 0) {
           mishaps.stream().filter(_ -> random.nextBoolean()).forEach(this::suffer);
         }
@@ -189,6 +214,14 @@ class DatabaseModelTest {
               .collect(Collectors.joining("\n")));
     }
 
+    private void truncate() {
+      diary.add("truncated");
+      database.clear();
+      changes.clear();
+      wasTruncated = true;
+      topic.send("", connector.truncation(), node.now());
+    }
+
     private void change() {
       boolean hasOneRowEach = connector.shape() == Shape.VIEW_OF_ONE_ROW_EACH;
       long id = random.nextInt(hasOneRowEach ? BORROWERS : IDS);
@@ -210,6 +243,18 @@ class DatabaseModelTest {
         after = new Tuple(id, borrower, time, 100 + changes.size());
         database.put(id, after);
       }
+      // A row that is posted to a view has no key, so it can correct only its own time.
+      if (posts
+          && random.nextInt(3) == 0
+          && after != null
+          && after.borrower() != null
+          && (connector.isSource() || (before != null && before.time() == after.time()))) {
+        node.pass(3 * Times.SECOND);
+        node.post(Debezium.json(after, Flaw.NONE));
+        diary.add("posted " + after);
+        changes.add(new Change(before, after));
+        return;
+      }
       changes.add(new Change(before, after));
       send(changes.getLast());
     }
@@ -220,8 +265,7 @@ class DatabaseModelTest {
           mishaps.contains(Mishap.DATES_AHEAD) && random.nextInt(4) == 0
               ? node.now() + 20 * Times.SECOND
               : anyTime();
-      return connector.shape() != Shape.SOURCE
-              && rowsOf(borrower).anyMatch(row -> row.time() == time)
+      return !connector.isSource() && rowsOf(borrower).anyMatch(row -> row.time() == time)
           ? freeTime(borrower)
           : time;
     }
@@ -248,7 +292,7 @@ class DatabaseModelTest {
         topic.send(key, value, timestamp);
         diary.add(key + " " + value);
       }
-      if (change.after() == null) {
+      if (change.after() == null && connector.shape() != Shape.PLAIN_SOURCE) {
         topic.send(key, null, timestamp);
         diary.add(key + " tombstone");
       }
@@ -274,16 +318,21 @@ class DatabaseModelTest {
 
     boolean mayMark() {
       return !connector.isDocumented()
+          || wasTruncated
           || mishaps.contains(Mishap.COMPACTS)
           || mishaps.contains(Mishap.EXPIRES)
           || (mishaps.contains(Mishap.SPOILS) && !isMended)
           // Level 4 kept no record of a row without the flag, so a reject conflicts with it.
           || (mishaps.containsAll(Set.of(Mishap.UPGRADES, Mishap.SPOILS))
-              && connector.shape() == Shape.SOURCE
+              && connector.isSource()
               && connector.form() == Debezium.Form.PARTLY_REWRITTEN)
+          // A reject stays conflicting if its row has a version whose record is not kept.
+          || (mishaps.contains(Mishap.SPOILS) && (posts || connector.shape() == Shape.PLAIN_SOURCE))
           // Clocks can't order two partitions' records that are a moment apart.
           || ((mishaps.contains(Mishap.HURRIES) || mishaps.contains(Mishap.BACKDATES))
-              && (mishaps.contains(Mishap.GROWS) || connector.shape() == Shape.VIEW_OF_MANY_ROWS));
+              && (posts
+                  || mishaps.contains(Mishap.GROWS)
+                  || connector.shape() == Shape.VIEW_OF_MANY_ROWS));
     }
 
     private void catchUpAndCheck() {
@@ -295,7 +344,7 @@ class DatabaseModelTest {
       for (long borrower = 0; borrower < BORROWERS; borrower++) {
         check(new Question(borrower, node.now(), node.now()));
         // A view's earlier times have versions that the database has overwritten.
-        if (connector.shape() == Shape.SOURCE) {
+        if (connector.isSource()) {
           check(new Question(borrower, anyTime() + Times.MINUTE, node.now()));
         }
       }
@@ -305,7 +354,7 @@ class DatabaseModelTest {
       Answer answer = ask(question);
       answers.put(question, answer);
       boolean isAhead =
-          connector.shape() != Shape.SOURCE
+          !connector.isSource()
               && changes.stream()
                   .anyMatch(
                       change ->
@@ -319,7 +368,7 @@ class DatabaseModelTest {
           rowsOf(question.borrower()).filter(row -> row.time() <= question.eventTime()).toList();
       Tuple newest = rows.stream().max(Comparator.comparingLong(Tuple::time)).orElse(null);
       List<Long> truth =
-          connector.shape() == Shape.SOURCE
+          connector.isSource()
               ? List.of(rows.stream().mapToLong(Tuple::amount).sum(), (long) rows.size())
               : List.of(newest == null ? 0 : newest.amount());
       boolean isRight = answer.isMarked() ? mayMark() || isAhead : answer.values().equals(truth);

@@ -21,6 +21,8 @@ record Debezium(
   /** What the database's table is to Furrow. */
   enum Shape {
     SOURCE,
+    /** An application's own events, corrections and retractions, which keep their times. */
+    PLAIN_SOURCE,
     VIEW_OF_ONE_ROW_EACH,
     VIEW_OF_MANY_ROWS
   }
@@ -60,9 +62,15 @@ record Debezium(
 
   record Tuple(long id, @Nullable Long borrower, long time, long amount) {}
 
-  static Debezium any(Random random) {
+  static Debezium any(Random random, boolean isPlain) {
+    if (isPlain) {
+      return new Debezium(
+          Shape.PLAIN_SOURCE, Form.REWRITTEN, oneOf(Key.values(), random), true, false, true);
+    }
     return new Debezium(
-        oneOf(Shape.values(), random),
+        oneOf(
+            new Shape[] {Shape.SOURCE, Shape.VIEW_OF_ONE_ROW_EACH, Shape.VIEW_OF_MANY_ROWS},
+            random),
         oneOf(Form.values(), random),
         oneOf(Key.values(), random),
         random.nextInt(5) > 0,
@@ -81,11 +89,18 @@ record Debezium(
 
   /** That is what {@code keyed_by_row: false} promises. */
   boolean keepsTimes() {
-    return shape != Shape.SOURCE && isDeclared && !isKeyedByRow();
+    return shape == Shape.PLAIN_SOURCE || (!isSource() && isDeclared && !isKeyedByRow());
   }
 
+  boolean isSource() {
+    return shape == Shape.SOURCE || shape == Shape.PLAIN_SOURCE;
+  }
+
+  /** A key from a column that is not logged is another in a row's deletion. */
   private boolean isKeyedByRow() {
-    return key == Key.PRIMARY_KEY || key == Key.BARE_ID || shape == Shape.VIEW_OF_ONE_ROW_EACH;
+    return key == Key.PRIMARY_KEY
+        || key == Key.BARE_ID
+        || (shape == Shape.VIEW_OF_ONE_ROW_EACH && logsWholeRows);
   }
 
   /** What PostgreSQL logs of a deleted row. By default that is its primary key, the id and time. */
@@ -110,6 +125,9 @@ record Debezium(
     Tuple row = requireNonNull(after == null ? before : after);
     String plain = json(row, flaw);
     String flagged = plain.replace("}", ",\"__deleted\":\"" + (after == null) + "\"}");
+    if (shape == Shape.PLAIN_SOURCE) {
+      return after != null ? plain : flagged.replace("__", random.nextBoolean() ? "_" : "__");
+    }
     return switch (form) {
       case REWRITTEN -> flagged;
       case WRAPPED -> "{\"schema\":{\"type\":\"struct\"},\"payload\":" + flagged + "}";
@@ -122,6 +140,12 @@ record Debezium(
                   json(after, flaw),
                   after == null ? "d" : before == null ? "c" : "u");
     };
+  }
+
+  /** What the guide's second connector writes, with no key. */
+  String truncation() {
+    String envelope = "{\"before\":null,\"after\":null,\"source\":{},\"op\":\"t\"}";
+    return form == Form.WRAPPED ? "{\"schema\":{},\"payload\":" + envelope + "}" : envelope;
   }
 
   static String json(@Nullable Tuple row, Flaw flaw) {
@@ -140,9 +164,7 @@ record Debezium(
   }
 
   List<String> features() {
-    return shape == Shape.SOURCE
-        ? List.of("totals@v1:amount", "totals@v1:rows")
-        : List.of("limits@v1:amount");
+    return isSource() ? List.of("totals@v1:amount", "totals@v1:rows") : List.of("limits@v1:amount");
   }
 
   Debezium undeclared() {
@@ -151,8 +173,7 @@ record Debezium(
 
   String definition(boolean isMended) {
     // A view serves rows from before that time too.
-    long completeFrom =
-        OneShardNode.START - (shape == Shape.SOURCE ? 90 * Times.DAY : 4 * Times.HOUR);
+    long completeFrom = OneShardNode.START - (isSource() ? 90 * Times.DAY : 4 * Times.HOUR);
     List<String> kafka =
         new ArrayList<>(List.of("brokers: \"localhost:1\"", "topic: " + ModelTopic.NAME));
     List<String> table =
@@ -160,7 +181,7 @@ record Debezium(
             List.of(
                 "team: t",
                 "watermark: caught_up",
-                "fixed_entity: true",
+                "fixed_entity: " + (shape != Shape.PLAIN_SOURCE),
                 "max_future: 1m",
                 "complete_from: " + Times.format(completeFrom),
                 "entity: " + column("borrower"),
@@ -172,14 +193,14 @@ record Debezium(
     }
     if (isDeclared) {
       table.add("whole_deletions: " + logsWholeRows);
-      if (shape != Shape.SOURCE) {
+      if (!isSource()) {
         kafka.add("keyed_by_row: " + isKeyedByRow());
       }
     }
     table.add("kafka: {" + String.join(", ", kafka) + "}");
     String common = String.join(", ", table);
     String fields = "{amount: {type: long, path: %samount}}".formatted(form.path);
-    return shape == Shape.SOURCE
+    return isSource()
         ? """
           sources: [{name: payments, id: %s, fields: %s, %s}]
           views: [{name: totals, version: 1, team: t, source: payments,

@@ -247,7 +247,10 @@ final class OneShardNode implements AutoCloseable {
   }
 
   void post(String json) {
-    RowBatch rows = new JsonRows(new RowReader(table().schema())).readAll(json.getBytes(UTF_8));
+    RowBatch rows =
+        new JsonRows(new RowReader(table().schema().withPaths(Map.of())))
+            .readAll(json.getBytes(UTF_8));
+    rows = table().kind() == Table.Kind.SOURCE ? rows.asPosted(table().hasFixedEntity()) : rows;
     write(ShardWrite.streamed(table().id(), rows, List.of())).join();
   }
 

@@ -49,7 +49,6 @@ class TopicMishapsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "corrected amounts")
   void soDoThoseOfASource() {
     defineSource("");
     assertCorrectionsWinAcrossGrowth();
@@ -151,7 +150,14 @@ class TopicMishapsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"source, false", "source, true", "'', false", "'', true"})
+  @CsvSource({
+    "plain, false",
+    "plain, true",
+    "source, false",
+    "source, true",
+    "'', false",
+    "'', true"
+  })
   void recordsOfUnknownOrderAreMarkedOnlyIfTheyDiffer(String table, boolean inOneWrite) {
     define(table);
     for (long borrower : List.of(1, 2, 3)) {
@@ -173,20 +179,23 @@ class TopicMishapsTest {
   @Test
   void aViewsRecordIsStoredWithoutReadingItsEntitysPast() {
     defineView("keyed_by_row: true,");
-    assertThePastIsNotRead();
+    assertThePastIsNotRead(/* readsLastWrite= */ false);
   }
 
   @Test
-  @KnownBug(failsWith = "bytes for one record")
   void soIsAChangeOfASourcesRow() {
     defineSource("fixed_entity: true,");
-    assertThePastIsNotRead();
+    assertThePastIsNotRead(/* readsLastWrite= */ true);
   }
 
-  private void assertThePastIsNotRead() {
+  private void assertThePastIsNotRead(boolean readsLastWrite) {
     int past = 20_000;
     LongStream.range(0, past).forEach(age -> send(1, DAY_AGO + age, 1));
     assertThat(node.read(past)).isTrue();
+    if (readsLastWrite) {
+      send(1, DAY_AGO + past, 1);
+      catchUp();
+    }
     node.pass(Times.SECOND);
     send(1, node.now() - Times.HOUR, 2);
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
@@ -198,15 +207,52 @@ class TopicMishapsTest {
     assertThat(amount(1, node.now())).isEqualTo("2");
   }
 
-  @Test
-  @KnownBug(failsWith = "posted correction")
-  void aBacklogDoesNotUndoARowThatWasPostedToAView() {
-    defineView("");
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "source", "", "keyed_by_row: true,"})
+  void aBacklogDoesNotUndoAPostedRow(String table) {
+    define(table);
     send(1, DAY_AGO, 9000);
+    send(2, DAY_AGO, 9000);
+    topic.send("3", row(3, DAY_AGO, 9000), DAY_AGO);
+    topic.send("4", row(4, DAY_AGO, 7), DAY_AGO);
     node.pass(Times.MINUTE);
-    node.post(row(1, DAY_AGO, 7));
+    LongStream.rangeClosed(1, 4).forEach(borrower -> node.post(row(borrower, DAY_AGO, 7)));
+    node.flush();
+    node.pass(Times.SECOND);
+    send(2, DAY_AGO, 8);
     catchUp();
-    assertThat(amount(1, node.now())).as("posted correction").isIn("7", "marked");
+    assertThat(LongStream.rangeClosed(1, 4).mapToObj(borrower -> amount(borrower, node.now())))
+        .containsExactly("7", "8", "marked", "7");
+    node.post(row(3, DAY_AGO, 7));
+    assertThat(amount(3, node.now())).as("posted again").isEqualTo("7");
+  }
+
+  @Test
+  void aRowFromBeforeTheUpgradeIsNotBuriedUnmarked(@TempDir Path folder) {
+    node.close();
+    node = new OneShardNode(folder, topic, new Random(1), Level.V0_4);
+    defineView("");
+    send(1, DAY_AGO, 1);
+    catchUp();
+    node.upgrade();
+    defineView("keyed_by_row: false,");
+    topic.send("1", row(1, DAY_AGO + 1, 2).replace("}", ",\"__deleted\":true}"), node.now());
+    send(1, DAY_AGO - 1, 3);
+    catchUp();
+    assertThat(amount(1, node.now())).isEqualTo("marked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "skip_without_key: true, optional: [borrower],"})
+  void aTruncationMarksEveryRowEvenIfDatedAhead(String kafka) {
+    defineView(kafka);
+    send(1, DAY_AGO, 5);
+    send(2, node.now() + 30 * Times.MINUTE, 5);
+    topic.send("", "{\"before\":null,\"after\":null,\"source\":{},\"op\":\"t\"}", node.now());
+    catchUp();
+    node.pass(Times.DAY);
+    assertThat(LongStream.of(1, 2).mapToObj(borrower -> amount(borrower, node.now())))
+        .containsOnly("marked");
   }
 
   @Test
@@ -265,6 +311,8 @@ class TopicMishapsTest {
   private void define(String sourceOrViewsKafka) {
     if (sourceOrViewsKafka.equals("source")) {
       defineSource("fixed_entity: true,");
+    } else if (sourceOrViewsKafka.equals("plain")) {
+      defineSource("");
     } else {
       defineView(sourceOrViewsKafka);
     }

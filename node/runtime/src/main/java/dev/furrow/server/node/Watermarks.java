@@ -6,6 +6,7 @@ import dev.furrow.catalog.tables.LagRules;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Murmur2;
 import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.WatermarkHistory;
@@ -84,7 +85,7 @@ public final class Watermarks {
 
   /** Where Kafka's Java producer puts a record whose key is the entity's text. */
   public static int partitionOf(EntityKey entity, int partitions) {
-    return (Murmur2.of(entity.bytes()) & Integer.MAX_VALUE) % partitions;
+    return Murmur2.partitionOf(entity.bytes(), 0, entity.bytes().length, partitions);
   }
 
   /** What an event shows about its stream. A future-dated one shows nothing, so it hides no lag. */

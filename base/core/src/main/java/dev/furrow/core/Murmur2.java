@@ -1,21 +1,26 @@
-package dev.furrow.server.node;
+package dev.furrow.core;
 
 /** MurmurHash2 with Kafka's seed, so that a score needs no Kafka client to find its partition. */
-final class Murmur2 {
+public final class Murmur2 {
   private static final int SEED = 0x9747b28c;
   private static final int MULTIPLIER = 0x5bd1e995;
 
   private Murmur2() {}
 
-  static int of(byte[] key) {
-    int hash = SEED ^ key.length;
-    int whole = key.length & ~3;
-    for (int at = 0; at < whole; at += 4) {
+  /** Where Kafka's Java producer puts a record with this key. */
+  public static int partitionOf(byte[] key, int from, int length, int partitions) {
+    return (of(key, from, length) & Integer.MAX_VALUE) % partitions;
+  }
+
+  private static int of(byte[] key, int from, int length) {
+    int hash = SEED ^ length;
+    int whole = from + (length & ~3);
+    for (int at = from; at < whole; at += 4) {
       int word = littleEndian(key, at, at + 4) * MULTIPLIER;
       hash = (hash * MULTIPLIER) ^ ((word ^ (word >>> 24)) * MULTIPLIER);
     }
-    if (whole < key.length) {
-      hash = (hash ^ littleEndian(key, whole, key.length)) * MULTIPLIER;
+    if (whole < from + length) {
+      hash = (hash ^ littleEndian(key, whole, from + length)) * MULTIPLIER;
     }
     hash = (hash ^ (hash >>> 13)) * MULTIPLIER;
     return hash ^ (hash >>> 15);

@@ -1,0 +1,115 @@
+package dev.furrow.store.read;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
+import dev.furrow.core.FieldType;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.store.block.BlockSet;
+import dev.furrow.store.block.BlockView;
+import dev.furrow.store.block.Columns;
+import dev.furrow.store.block.RowId;
+import dev.furrow.store.bytes.Health;
+import dev.furrow.store.table.Table;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+
+/** Finds the streamed versions that were accepted after a record may have been written. */
+public final class RecentVersions {
+  private final BlockSet blocks = new BlockSet();
+  private final Table table;
+  private final Health health;
+  private final long now;
+
+  public RecentVersions(Table table, Health health, long now) {
+    this.table = table;
+    this.health = health;
+    this.now = now;
+  }
+
+  /** Visits an entity's, in no order. */
+  public void visit(
+      EntityKey entity, TimeRange times, long acceptedFrom, ObjIntConsumer<Columns> visitor) {
+    try (Table.Pinned pinned = pin(times, acceptedFrom)) {
+      find(
+          pinned,
+          entity,
+          times,
+          acceptedFrom,
+          one -> visitor.accept(one.block().columns(), one.row()));
+    }
+  }
+
+  /** Whether the last of those with a row's identity says just what the row does. */
+  public boolean endWith(RowBatch rows, int row, long acceptedFrom) {
+    TimeRange instant = new TimeRange(rows.eventTime(row), rows.eventTime(row) + 1);
+    RowId id = RowId.of(rows, row);
+    try (Table.Pinned pinned = pin(instant, acceptedFrom)) {
+      List<Version> own = new ArrayList<>();
+      find(
+          pinned,
+          rows.entity(row),
+          instant,
+          acceptedFrom,
+          one -> {
+            if (id.equals(RowId.of(one.block().columns(), one.row()))) {
+              own.add(one);
+            }
+          });
+      return !own.isEmpty() && isSame(Collections.max(own, Version.BY_STRENGTH), rows, row);
+    }
+  }
+
+  private static boolean isSame(Version stored, RowBatch rows, int row) {
+    BlockView block = stored.block();
+    boolean isSame = stored.isRetraction() == rows.isRetraction(row);
+    for (int field = 0; isSame && field < rows.fieldCount(); field++) {
+      if (rows.isNull(field, row) || block.isNull(field, stored.row())) {
+        isSame = rows.isNull(field, row) == block.isNull(field, stored.row());
+      } else if (rows.types().get(field).equals(FieldType.STRING)) {
+        isSame = rows.texts(field).string(row).equals(block.text(field, stored.row()));
+      } else {
+        isSame = rows.value(field, row) == block.value(field, stored.row());
+      }
+    }
+    return isSame;
+  }
+
+  private Table.Pinned pin(TimeRange times, long acceptedFrom) {
+    return table.pin(
+        health,
+        part ->
+            part.isStreamed()
+                && part.maxAccepted() >= acceptedFrom
+                && part.overlaps(times.from(), times.to()));
+  }
+
+  private void find(
+      Table.Pinned pinned,
+      EntityKey entity,
+      TimeRange times,
+      long acceptedFrom,
+      Consumer<Version> visitor) {
+    // Copies purge at different moments, and must find the same.
+    long erasedAt = table.erased().erasedAt(entity, now);
+    blocks.reset(table.dictionaries(), times.from(), times.to());
+    pinned.parts().forEach(part -> part.find(entity, blocks));
+    for (int i = 0; i < blocks.size(); i++) {
+      BlockView block = blocks.get(i);
+      if (block.maxAccepted < acceptedFrom) {
+        continue;
+      }
+      int end = block.firstRowFrom(times.to());
+      for (int row = block.firstRowFrom(times.from()); row < end; row++) {
+        long acceptedAt = block.columns().cell(Columns.ACCEPTED, row);
+        if (acceptedAt >= acceptedFrom
+            && !ErasedRows.covers(erasedAt, block.time(row), acceptedAt)) {
+          visitor.accept(Version.of(block, row, 0));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package dev.furrow.store.write;
+
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.Postmark;
+import dev.furrow.core.rows.Provenance;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.store.Note;
+import dev.furrow.store.Rivals;
+import dev.furrow.store.Rivals.Verdict;
+import dev.furrow.store.Rounds;
+import dev.furrow.store.block.Columns;
+import dev.furrow.store.block.Part;
+import dev.furrow.store.block.RowId;
+import dev.furrow.store.bytes.Health;
+import dev.furrow.store.read.RecentVersions;
+import dev.furrow.store.table.Companion;
+import dev.furrow.store.table.Table;
+import dev.furrow.store.table.Tables;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges a plain source's records against their {@link Rivals}. They are too many to be noted, so
+ * each row keeps a {@link Postmark}.
+ */
+final class PlainEvents {
+  /** Two days. What was accepted longer ago may be in the archive, for which no write can wait. */
+  private static final long LONGEST_SAY = 8 * Rounds.LENGTH;
+
+  private record Place(EntityKey entity, long time) {
+    TimeRange instant() {
+      return new TimeRange(time, time + 1);
+    }
+  }
+
+  /** What the shard has had of one event. */
+  private static final class Event {
+    /** The last of each partition. */
+    final Map<Integer, Postmark> stored = new TreeMap<>();
+
+    final Rivals ofWrite = new Rivals();
+    boolean isInDoubt;
+    @Nullable Integer lastRow;
+
+    Verdict judge(Note note, long acceptedFrom) {
+      Rivals rivals = new Rivals();
+      for (Postmark mark : stored.values()) {
+        if (mark.acceptedAt() >= acceptedFrom) {
+          rivals.add(
+              new Note(
+                  note.time(),
+                  note.id(),
+                  mark.acceptedAt(),
+                  mark.nearest(note.provenance(), false)));
+        }
+      }
+      rivals.addAll(ofWrite);
+      ofWrite.add(note);
+      return rivals.judge(note);
+    }
+  }
+
+  /** Copies find an instant's versions in different orders, so the least delay counts. */
+  private static final BinaryOperator<Postmark> LAST =
+      BinaryOperator.maxBy(
+          Comparator.comparingLong(Postmark::acceptedAt).thenComparingLong(mark -> -mark.cell()));
+
+  private final Map<Integer, Routing> routings = new HashMap<>();
+  private final Tables tables;
+  private final Appender appender;
+  private final Health health;
+
+  PlainEvents(Tables tables, Appender appender, Health health) {
+    this.tables = tables;
+    this.appender = appender;
+    this.health = health;
+  }
+
+  /**
+   * Notes a write's doubts, and returns the rows that are not overtaken. Only deletions keep their
+   * provenance. Any other table's rows pass as they are.
+   */
+  RowBatch settle(Table table, ShardWrite entry, long acceptedAt) {
+    RowBatch rows = entry.rows();
+    if (!rows.hasProvenances()
+        || IntStream.range(0, rows.size()).allMatch(row -> recordOf(rows, row) == null)) {
+      return rows;
+    }
+    long mixedUntil =
+        routings.computeIfAbsent(table.id(), _ -> new Routing(table)).admit(entry, acceptedAt);
+    Part[] doubts = table.companion(Companion.DOUBTED).parts();
+    Map<Place, Map<RowId, Event>> events = new HashMap<>();
+    long from = Times.NEVER;
+    for (int row = 0; row < rows.size(); row++) {
+      if (recordOf(rows, row) instanceof Provenance record) {
+        long rivalsFrom = rivalsAcceptedFrom(record, acceptedAt);
+        from = Math.min(from, rivalsFrom);
+        if (rivalsFrom <= mixedUntil
+            || record.isOutOfTurn()
+            || overlap(doubts, rows.eventTime(row))) {
+          events
+              .computeIfAbsent(
+                  new Place(rows.entity(row), rows.eventTime(row)), _ -> new HashMap<>(2))
+              .computeIfAbsent(RowId.of(rows, row), _ -> new Event());
+        }
+      }
+    }
+    if (events.isEmpty()) {
+      return postmarked(rows, acceptedAt);
+    }
+    NotedWrite write = new NotedWrite(table, health, rows, acceptedAt);
+    recall(write, events, from);
+    RowBatch kept = judge(write, events);
+    write.appendTo(tables, appender);
+    return postmarked(kept, acceptedAt);
+  }
+
+  private void recall(NotedWrite write, Map<Place, Map<RowId, Event>> events, long acceptedFrom) {
+    var doubts =
+        new RecentVersions(write.table.companion(Companion.DOUBTED), health, write.acceptedAt);
+    events.forEach(
+        (place, byId) -> {
+          write.recent.visit(
+              place.entity(),
+              place.instant(),
+              acceptedFrom,
+              (stored, row) -> {
+                if (stored.isPresent(Columns.AVAILABLE, row)
+                    && byId.get(RowId.of(stored, row)) instanceof Event event) {
+                  Postmark mark =
+                      new Postmark(
+                          stored.cell(Columns.AVAILABLE, row), stored.cell(Columns.ACCEPTED, row));
+                  event.stored.merge(mark.partition(), mark, LAST);
+                }
+              });
+          // To end a doubt once more does no harm.
+          doubts.visit(
+              place.entity(),
+              place.instant(),
+              Times.BEGINNING,
+              (notes, row) -> {
+                if (byId.get(RowId.of(notes, row)) instanceof Event event) {
+                  event.isInDoubt = true;
+                }
+              });
+        });
+  }
+
+  private static RowBatch judge(NotedWrite write, Map<Place, Map<RowId, Event>> events) {
+    RowBatch rows = write.rows;
+    RowBatch.Builder kept = new RowBatch.Builder(rows.types(), rows.size());
+    for (int row = 0; row < rows.size(); row++) {
+      Place place = new Place(rows.entity(row), rows.eventTime(row));
+      if (recordOf(rows, row) instanceof Provenance record
+          && events.getOrDefault(place, Map.of()).get(RowId.of(rows, row)) instanceof Event event) {
+        long from = rivalsAcceptedFrom(record, write.acceptedAt);
+        Verdict verdict = event.judge(write.noteOf(row, record), from);
+        if (verdict == Verdict.NEWEST && event.isInDoubt) {
+          write.endNote(Companion.DOUBTED, row, place.time());
+          event.isInDoubt = false;
+        } else if (verdict != Verdict.NEWEST && !write.repeats(row, event.lastRow, from)) {
+          if (verdict == Verdict.OVERTAKEN) {
+            continue;
+          }
+          write.doubt(row, place.time());
+          event.isInDoubt = true;
+        }
+        event.lastRow = row;
+      }
+      kept.add(rows, row);
+    }
+    return kept.build();
+  }
+
+  private static RowBatch postmarked(RowBatch rows, long acceptedAt) {
+    long[] cells = new long[rows.size()];
+    @Nullable Provenance[] others = null;
+    for (int row = 0; row < rows.size(); row++) {
+      cells[row] =
+          recordOf(rows, row) instanceof Provenance plain
+              ? Postmark.cellOf(plain, acceptedAt)
+              : Times.NEVER;
+      if (rows.provenance(row) instanceof Provenance record
+          && record.kind() != Provenance.Kind.EVENT) {
+        others = others == null ? new Provenance[rows.size()] : others;
+        others[row] = record;
+      }
+    }
+    return rows.with(cells, others);
+  }
+
+  private static @Nullable Provenance recordOf(RowBatch rows, int row) {
+    return rows.provenance(row) instanceof Provenance record && record.isOfPlainSource()
+        ? record
+        : null;
+  }
+
+  /** Whatever was accepted earlier precedes the record. */
+  private static long rivalsAcceptedFrom(Provenance record, long now) {
+    return record.isPosted() ? now : Math.clamp(record.writtenAt(), now - LONGEST_SAY, now);
+  }
+
+  private static boolean overlap(Part[] parts, long time) {
+    for (Part part : parts) {
+      if (part.overlaps(time, time + 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
