@@ -70,8 +70,8 @@ One shard that takes no writes now makes the whole table lag. A reader could go 
 topic was distrusted. A reader of all shards first widens them, and that write went to the frozen primary. Its failure counted as the reader's, which rested half a second and connected again. It is now repeated at once.
 The gain was not measured, and why the earlier run reached 5.5 s is not known.
 
-**`keyed_by_entity` alone is still taken at its word.** It is off by default, and all that it does for lag is to let other partitions go on, which no rule can do without trusting it.
-We wrote [a middle way](../experiments/stream/README.md), which answers for the other partitions but marks them. Feast's lookups refuse a marked value, so one lagging partition would again have
+**`keyed_by_entity` alone was still taken at its word.** It is off by default, and all that it does for lag is to let other partitions go on, which no rule can do without trusting it.
+We wrote a middle way ([since adopted](bugs/728-misplaced-record-unread.md)), which answers for the other partitions but marks them. Feast's lookups refuse a marked value, so one lagging partition would again have
 stopped every entity, for producers that had done nothing wrong. Only the first misplaced record of a topic can be missed, with those that wait unread beside it.
 
 ## One topic for several sources

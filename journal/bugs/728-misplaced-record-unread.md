@@ -1,4 +1,4 @@
-# A score passes as fresh while a misplaced record waits
+# A score passed as fresh while a misplaced record waited
 
 **Found by.** A tester (a model). A fault run had met it before.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Only the entity's own partition counts towards its lag, and only valid rows were checked.
 
-**Fix.** Partial. Every record whose entity can be read is now checked. Before the first is read, a lagging partition that holds it looks the same as one that does not. So the only cure is to count or mark every partition's lag, which is what leaving the line out does. That was not attempted.
+**Fix.** Every record whose entity can be read is checked. Before the first is read, a lagging partition that holds it looks the same as one that does not.
+So from level 5 on, another partition's lag of over 5 s marks scores, reads, score sets and training rows. Only the entity's own can refuse a score.
 
-**Tests.** `TopicMishapsTest`, where the rest is an expected failure.
+**Cost.** Producers that do nothing wrong get those marks too, and Feast's lookups refuse a marked value.
+
+**Tests.** `TopicMishapsTest`, and `KafkaStreamingTest.aMisplacedRecordThatIsUnreadMarksItsEntitysScore`.

@@ -1,4 +1,4 @@
-# A misspelt optional field sums as a plain 0
+# A misspelt optional field summed as a plain 0
 
 **Found by.** A review of the journal, by a model.
 
@@ -6,6 +6,12 @@
 
 **Cause.** An optional field that is absent is null, by definition.
 
-**Fix.** None yet, and none was attempted. A field that no row has ever named could be marked. But the catalog keeps only the present list of those, and a read of a past instant must not change once the field is named, so that instant must be stored first.
+**Fix.** A field is suspected from the first streamed row with an undeclared name until a row names it. The catalog keeps both instants, and the values that read the field are marked between them.
 
-**Tests.** `TopicMishapsTest` has the expected failure. A record's blanking of a field that the upgrade made optional has no test.
+**Not chosen.** To mark every field that no row has named would mark a sound producer that only leaves out its nulls. To reject names that look alike is a guess.
+
+**No fix is possible** once some row has named the field. A producer that drops it sends the same bytes as one whose value is null, which is what `optional` allows. Leaving the line out makes both a reject.
+
+**Open.** A record still blanks a field that only the upgrade from 0.3.0 made optional, as 0.3.0's manual said it would. To mark that, the shard would have to read the replaced version as it applies the record. That may be in the archive, for which no write can wait. It was not built.
+
+**Tests.** `TopicMishapsTest.anOptionalFieldThatNoRecordNamesIsNoPlainZero`. The blanking has no test.

@@ -190,8 +190,13 @@ public sealed interface Command {
    * Says that rows have these fields, before they are stored.
    *
    * @param loadId {@link LoadState#STREAMED} unless they are a load's
+   * @param withUndeclared from level 5 on, whether streamed rows have had other names too
    */
-  record ReportNamedFields(int tableId, long loadId, List<Integer> fields) implements Internal {}
+  record ReportNamedFields(int tableId, long loadId, List<Integer> fields, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withUndeclared) implements Internal {
+    public ReportNamedFields(int tableId, long loadId, List<Integer> fields) {
+      this(tableId, loadId, fields, false);
+    }
+  }
 
   /** Says what the records of a table's topic look like. */
   record ReportUsualFields(int tableId, UsualFields usual) implements Internal {}

@@ -36,10 +36,14 @@ final class FieldRules {
 
   static Result report(Deliberation deliberation, Command.ReportNamedFields command) {
     UnnamedFields known = deliberation.catalog.unnamedFields(command.tableId());
+    if (command.withUndeclared()) {
+      Table table = deliberation.catalog.table(command.tableId());
+      known = known.minus(command.fields(), deliberation.time).suspecting(table, deliberation.time);
+    }
     save(
         deliberation,
         command.loadId() == LoadState.STREAMED
-            ? known.minus(command.fields())
+            ? known.minus(command.fields(), deliberation.time)
             : known
                 .stagedBy(command.loadId(), command.fields())
                 .keepingLoads(id -> deliberation.catalog.load(id).pending()));
@@ -49,7 +53,7 @@ final class FieldRules {
   static void notePublished(Deliberation deliberation, Load load) {
     UnnamedFields known = deliberation.catalog.unnamedFields(load.tableId());
     if (known.staged().get(load.id()) instanceof List<Integer> named) {
-      save(deliberation, known.minus(named).keepingLoads(id -> id != load.id()));
+      save(deliberation, known.minus(named, deliberation.time).keepingLoads(id -> id != load.id()));
     }
   }
 

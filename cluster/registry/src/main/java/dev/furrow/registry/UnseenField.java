@@ -46,8 +46,6 @@ public record UnseenField(String target, String field, String problem) {
   }
 
   boolean isReadBy(Feature feature, TableSchema schema) {
-    return feature.aggregate() instanceof Aggregate aggregate
-        ? aggregate.names(schema).anyMatch(field::equals)
-        : feature.ref().feature().equals(field);
+    return feature.reads(field, schema);
   }
 }

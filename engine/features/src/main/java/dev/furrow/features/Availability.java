@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import java.util.stream.Stream;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.tables.Extent;
@@ -108,7 +109,11 @@ final class Availability {
   private volatile Settled settled =
       new Settled(new WeakReference<>(Catalog.EMPTY), Times.NEVER, Times.NEVER);
 
+  private final List<Subject> subjects;
+  private volatile SuspectFields suspects = new SuspectFields(Catalog.EMPTY, List.of());
+
   Availability(Catalog catalog, List<Subject> subjects) {
+    this.subjects = subjects;
     Map<Need, List<Integer>> byNeed = new LinkedHashMap<>();
     for (Subject subject : subjects) {
       byNeed.computeIfAbsent(need(catalog, subject), _ -> new ArrayList<>()).add(subject.index());
@@ -130,6 +135,16 @@ final class Availability {
 
   boolean isFor(Catalog other) {
     return onlyFor == null || onlyFor.refersTo(other);
+  }
+
+  SuspectFields suspects(Catalog catalog) {
+    SuspectFields known = suspects;
+    if (!known.isFor(catalog)) {
+      boolean hasNone = Stream.of(strictest).allMatch(need -> catalog.unnamedFields(need.tableId()).suspected().isEmpty());
+      known = new SuspectFields(catalog, hasNone ? List.of() : subjects);
+      suspects = known;
+    }
+    return known;
   }
 
   Group[] groups() {

@@ -191,6 +191,7 @@ public final class Evaluator {
       RejectEffect effect = new RejectEffect(reader, read.store(), read.entity(), read.time());
       markRejects(availability, read.catalog(), effect, asOf, snapshot);
     }
+    availability.suspects(read.catalog()).mark(values, asOf);
     read.requireStillKept(asOf);
     return markIfRestored(derive(read.plan(), read.time()), read.catalog(), asOf, snapshot);
   }

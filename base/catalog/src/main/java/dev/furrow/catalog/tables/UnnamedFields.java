@@ -1,5 +1,9 @@
 package dev.furrow.catalog.tables;
 
+import dev.furrow.core.Field;
+import java.util.HashSet;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.BitSet;
 import java.util.Collection;
@@ -18,24 +22,28 @@ import java.util.stream.Stream;
  *
  * @param awaitsRows whether the table has had no row to go by, so that none of them is suspect
  * @param staged by pending load, those of them that it has
+ * @param suspected by optional field, the acceptance times at which it was probably misspelt: no
+ *     row had named it, and some had names that the table does not declare
  */
 public record UnnamedFields(
     int tableId,
     List<Integer> fields,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsRows,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Long, List<Integer>> staged) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Long, List<Integer>> staged,
+ @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, TimeRange> suspected) {
   public UnnamedFields {
     fields = List.copyOf(fields);
+    suspected = Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(suspected, Map.of())));
     staged =
         Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(staged, Map.of())));
   }
 
   public static UnnamedFields none(int tableId) {
-    return new UnnamedFields(tableId, List.of(), false, Map.of());
+    return new UnnamedFields(tableId, List.of(), false, Map.of(), Map.of());
   }
 
   public static UnnamedFields beforeAnyRow(int tableId, List<Integer> fields) {
-    return new UnnamedFields(tableId, fields, !fields.isEmpty(), Map.of());
+    return new UnnamedFields(tableId, fields, !fields.isEmpty(), Map.of(), Map.of());
   }
 
   /** Whether any row of this load, or of none, would be news. */
@@ -50,26 +58,48 @@ public record UnnamedFields(
   }
 
   public UnnamedFields plus(List<Integer> added) {
-    return new UnnamedFields(tableId, union(fields, added), awaitsRows, staged);
+    return new UnnamedFields(tableId, union(fields, added), awaitsRows, staged, suspected);
   }
 
   /** After rows that have these. */
-  public UnnamedFields minus(Collection<Integer> named) {
+  public UnnamedFields minus(Collection<Integer> named, long time) {
     Set<Integer> gone = Set.copyOf(named);
+    Map<Integer, TimeRange> ended = new TreeMap<>(suspected);
+    ended.replaceAll((field, times) -> gone.contains(field) ? new TimeRange(times.from(), Math.min(times.to(), time)) : times);
     return new UnnamedFields(
-        tableId, fields.stream().filter(field -> !gone.contains(field)).toList(), false, staged);
+        tableId, fields.stream().filter(field -> !gone.contains(field)).toList(), false, staged, ended);
+  }
+
+  /** Those that rows with undeclared names would bring under suspicion. */
+  public List<Integer> unsuspected(Table table) {
+    if (fields.isEmpty()) {
+      return fields;
+    }
+    Set<String> declared = new HashSet<>(table.optionalFields());
+    table.presumedOptional().forEach(declared::remove);
+    List<Field> all = table.schema().fields();
+    return fields.stream()
+        .filter(field -> field < all.size() && declared.contains(all.get(field).name()))
+        .filter(field -> !suspected.containsKey(field))
+        .toList();
+  }
+
+  public UnnamedFields suspecting(Table table, long time) {
+    Map<Integer, TimeRange> next = new TreeMap<>(suspected);
+    unsuspected(table).forEach(field -> next.put(field, new TimeRange(time, Times.NEVER)));
+    return new UnnamedFields(tableId, fields, awaitsRows, staged, next);
   }
 
   public UnnamedFields stagedBy(long loadId, List<Integer> named) {
     Map<Long, List<Integer>> next = new TreeMap<>(staged);
     next.merge(loadId, named, UnnamedFields::union);
-    return new UnnamedFields(tableId, fields, awaitsRows, next);
+    return new UnnamedFields(tableId, fields, awaitsRows, next, suspected);
   }
 
   public UnnamedFields keepingLoads(LongPredicate isPending) {
     Map<Long, List<Integer>> next = new TreeMap<>(staged);
     next.keySet().removeIf(id -> !isPending.test(id));
-    return new UnnamedFields(tableId, fields, awaitsRows, next);
+    return new UnnamedFields(tableId, fields, awaitsRows, next, suspected);
   }
 
   private static List<Integer> union(List<Integer> some, List<Integer> others) {

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.views;
 
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.StoredView;
@@ -71,5 +72,12 @@ public record Feature(FeatureRef ref, View view, int index, long ago) implements
   @Override
   public @Nullable Window window() {
     return aggregate() instanceof Aggregate own ? Window.of(own, state(), Times.BEGINNING) : null;
+  }
+
+  /** Whether it reads a field of its table. */
+  public boolean reads(String field, TableSchema schema) {
+    return aggregate() instanceof Aggregate aggregate
+        ? aggregate.names(schema).anyMatch(field::equals)
+        : ref().feature().equals(field);
   }
 }

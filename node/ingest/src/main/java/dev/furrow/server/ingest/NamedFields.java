@@ -1,5 +1,7 @@
 package dev.furrow.server.ingest;
 
+import dev.furrow.catalog.Catalog;
+import dev.furrow.core.Level;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.core.Futures;
@@ -18,10 +20,20 @@ public final class NamedFields {
    * is news.
    */
   public static void report(Timeline timeline, int tableId, long loadId, BitSet named) {
-    UnnamedFields unnamed = timeline.catalog().unnamedFields(tableId);
+    report(timeline, tableId, loadId, named, false);
+  }
+
+  /**
+   * @param withUndeclared whether they are streamed, and have had other names too
+   */
+  public static void report(Timeline timeline, int tableId, long loadId, BitSet named, boolean withUndeclared) {
+    Catalog catalog = timeline.catalog();
+    UnnamedFields unnamed = catalog.unnamedFields(tableId);
+    boolean raisesSuspicion =
+        withUndeclared && catalog.cluster().level().isAtLeast(Level.V0_5) && !unnamed.unsuspected(catalog.table(tableId)).isEmpty();
     List<Integer> news = unnamed.among(named, loadId);
-    if (!news.isEmpty() || unnamed.awaitsRowsOf(loadId)) {
-      Command report = new Command.ReportNamedFields(tableId, loadId, news);
+    if (!news.isEmpty() || unnamed.awaitsRowsOf(loadId) || raisesSuspicion) {
+      Command report = new Command.ReportNamedFields(tableId, loadId, news, raisesSuspicion);
       Futures.await(timeline.submit(Actor.CLUSTER, null, report)).result(Result.Done.class);
     }
   }

@@ -41,7 +41,7 @@ interface Destination {
   UnnamedFields unnamedFields();
 
   /** Returns once the catalog knows that rows have named these fields. */
-  default void noteNamed(BitSet fields) {}
+  default void noteNamed(BitSet fields, boolean withUndeclared) {}
 
   /** Whether a record's key has been something else than its entity. */
   default boolean hasOtherKeys() {

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka;
 
+import java.util.function.BiConsumer;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.core.Times;
@@ -14,7 +15,7 @@ final class FieldWatch {
   private final Table table;
   private final RecordDecoder decoder;
   private final Supplier<UnnamedFields> catalog;
-  private final Consumer<BitSet> report;
+  private final BiConsumer<BitSet, Boolean> report;
   private final long lastAddedAt;
   private UnnamedFields unnamed;
   private RollCall call;
@@ -27,7 +28,7 @@ final class FieldWatch {
       Table table,
       RecordDecoder decoder,
       Supplier<UnnamedFields> catalog,
-      Consumer<BitSet> report) {
+      BiConsumer<BitSet, Boolean> report) {
     this.table = table;
     this.decoder = decoder;
     this.catalog = catalog;
@@ -57,7 +58,7 @@ final class FieldWatch {
   /** Call this before the rows that were checked are written. */
   void settle() {
     if (hasRows && !unnamed.fields().isEmpty()) {
-      report.accept(call.named());
+      report.accept(call.named(), !decoder.undeclared().isEmpty());
     }
   }
 

@@ -83,8 +83,8 @@ final class Storing implements Destination {
   }
 
   @Override
-  public void noteNamed(BitSet fields) {
-    NamedFields.report(timeline, table.id(), LoadState.STREAMED, fields);
+  public void noteNamed(BitSet fields, boolean withUndeclared) {
+    NamedFields.report(timeline, table.id(), LoadState.STREAMED, fields, withUndeclared);
   }
 
   @Override

@@ -300,12 +300,20 @@ class TopicMishapsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "sum of a misspelt field")
   void anOptionalFieldThatNoRecordNamesIsNoPlainZero() {
     defineSource("optional: [amount],");
+    topic.send("2", row(2, DAY_AGO, 0).replace(",\"amount\":0", ""), node.now());
+    catchUp();
+    assertThat(amount(2, node.now())).as("only left out").isEqualTo("0");
     topic.send("1", row(1, DAY_AGO, 9000).replace("amount", "amuont"), node.now());
     catchUp();
     assertThat(amount(1, node.now())).as("sum of a misspelt field").isEqualTo("marked");
+    long misspelt = node.now();
+    node.pass(Times.SECOND);
+    send(1, DAY_AGO, 9000);
+    catchUp();
+    assertThat(amount(1, node.now())).isEqualTo("9000");
+    assertThat(node.values(List.of("shown@v1:amount"), 1, misspelt, misspelt).isDegraded(0)).isTrue();
   }
 
   private void define(String sourceOrViewsKafka) {

@@ -1,5 +1,6 @@
 package dev.furrow.server.models;
 
+import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.tables.Extent;
@@ -28,7 +29,8 @@ public final class Feeds {
    * @param table empty if the cluster's time is further from the clocks than any feed is behind
    * @param micros {@code Long.MAX_VALUE} if the feed has never delivered
    * @param late the age of a batch table that has no max lag and has missed a load, or else 0. Its
-   *     team set no limit, so that marks an answer but refuses none.
+   *     team set no limit, so that marks an answer but refuses none. So does the lag of another
+   *     partition than the entity's.
    * @param stream the stream that is furthest behind, from release 0.5.0 on; or else empty
    * @param streamMicros by how much
    */
@@ -173,6 +175,7 @@ public final class Feeds {
         Extent extent = catalog.history(tableIds[feed]).at(asOf);
         long watermark = watermark(catalog, extent.table(), store, entity, asOf, lasting);
         own = judge(catalog, feed, extent, extent.lag(watermark, asOf), asOf, asOf);
+        own = own.worse(ofOtherPartitions(catalog, extent, store, watermark, asOf, asOf));
         if (moment != null && extent.table().stream() == null) {
           moment.keep(tableIds[feed], own);
         }
@@ -221,6 +224,7 @@ public final class Feeds {
         continue;
       }
       if (evaluator.tookAsServed(tableIds[feed])) {
+        worst = worst.worse(ofOtherPartitions(catalog, served, store.keptWatermarks(), watermark, time, snapshot));
         worst = worst.worse(judge(catalog, feed, served, age, time, snapshot));
       }
       if (evaluator.tookSimulated(tableIds[feed])) {
@@ -231,6 +235,20 @@ public final class Feeds {
       }
     }
     return worst;
+  }
+
+  /** Whatever {@code keyed_by_entity} says, any partition may hold a misplaced record. */
+  private static Lag ofOtherPartitions(
+      Catalog catalog, Extent extent, WatermarkHistory store, long own, long asOf, long knownAt) {
+    Table table = extent.table();
+    if (table.hadRangesAt(asOf)
+        || !catalog.isKeyedByEntity(table, asOf)
+        || !catalog.cluster().follows(Level.V0_5, knownAt)) {
+      return Lag.NONE;
+    }
+    long least = Watermarks.of(catalog, table.id(), store, asOf);
+    long lag = catalog.cluster().clock().realLag(extent.lag(least, asOf), asOf);
+    return least < own && lag > CatalogFreshness.STRICT_LAG ? new Lag("", 0, false, lag) : Lag.NONE;
   }
 
   private static Lag ofClocks(Catalog catalog, long asOf) {

@@ -243,15 +243,23 @@ class KafkaStreamingTest {
       assertThat(accounts.score("tolerant", IN_PARTITION_0).degraded()).isTrue();
 
       topic.heartbeat(1 - own, Times.wallClock(), "any");
-      if (when.equals("again")) {
-        awaitSeconds(accounts, 6); // So that the other partition lags once more.
-      }
       eventually()
           .untilAsserted(
               () -> {
                 topic.heartbeat(own, Times.wallClock(), "any");
                 assertThat(accounts.score("tolerant", IN_PARTITION_0).degraded()).isFalse();
               });
+      if (when.equals("again")) {
+        accounts.register("strict");
+        promoteStrict(topic, accounts);
+        awaitSeconds(accounts, 6); // So that the other partition lags once more.
+        eventually()
+            .untilAsserted(
+                () -> {
+                  topic.heartbeat(own, Times.wallClock(), "any");
+                  assertThat(accounts.score("strict", IN_PARTITION_0).degraded()).isTrue();
+                });
+      }
     }
   }
 
@@ -272,7 +280,7 @@ class KafkaStreamingTest {
                     .isInstanceOfSatisfying(
                         FurrowException.class,
                         e -> assertThat(e.code()).isEqualTo(ErrorCode.STALE));
-                assertThat(accounts.score("strict", IN_PARTITION_0).degraded()).isFalse();
+                assertThat(accounts.score("strict", IN_PARTITION_0).degraded()).isTrue();
               });
       assertThat(accounts.table().at("/kafka/problems")).isEmpty();
 
@@ -289,7 +297,6 @@ class KafkaStreamingTest {
   }
 
   @Test
-  @KnownBug(failsWith = "a misplaced record waits")
   void aMisplacedRecordThatIsUnreadMarksItsEntitysScore() {
     try (TestTopic topic = KAFKA.topic("astray", 2);
         Accounts accounts = KAFKA.reading(topic, "caught_up", "keyed_by_entity: true");
