@@ -192,7 +192,12 @@ public sealed interface Command {
    * @param loadId {@link LoadState#STREAMED} unless they are a load's
    * @param withUndeclared from level 5 on, whether streamed rows have had other names too
    */
-  record ReportNamedFields(int tableId, long loadId, List<Integer> fields, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withUndeclared) implements Internal {
+  record ReportNamedFields(
+      int tableId,
+      long loadId,
+      List<Integer> fields,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withUndeclared)
+      implements Internal {
     public ReportNamedFields(int tableId, long loadId, List<Integer> fields) {
       this(tableId, loadId, fields, false);
     }

@@ -1,7 +1,6 @@
 package dev.furrow.registry;
 
 import dev.furrow.catalog.Catalog;
-import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.core.Level;

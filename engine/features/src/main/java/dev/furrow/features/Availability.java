@@ -1,6 +1,5 @@
 package dev.furrow.features;
 
-import java.util.stream.Stream;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.tables.Extent;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +140,9 @@ final class Availability {
   SuspectFields suspects(Catalog catalog) {
     SuspectFields known = suspects;
     if (!known.isFor(catalog)) {
-      boolean hasNone = Stream.of(strictest).allMatch(need -> catalog.unnamedFields(need.tableId()).suspected().isEmpty());
+      boolean hasNone =
+          Stream.of(strictest)
+              .allMatch(need -> catalog.unnamedFields(need.tableId()).suspected().isEmpty());
       known = new SuspectFields(catalog, hasNone ? List.of() : subjects);
       suspects = known;
     }

@@ -1,13 +1,16 @@
 package dev.furrow.features;
 
-import java.util.ArrayList;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.views.Feature;
-import java.util.List;
-import dev.furrow.core.rows.TableSchema;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.rows.TableSchema;
 import java.lang.ref.WeakReference;
-/** Marks the values that read a field while it was {@linkplain UnnamedFields#suspected suspected}. */
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Marks the values that read a field while it was {@linkplain UnnamedFields#suspected suspected}.
+ */
 final class SuspectFields {
   private record Suspect(int index, TimeRange instants) {}
 
@@ -22,13 +25,16 @@ final class SuspectFields {
     for (Availability.Subject subject : subjects) {
       Feature feature = catalog.feature(subject.ref());
       int tableId = feature.view().tableId();
-      catalog.unnamedFields(tableId).suspected().forEach(
-          (field, instants) -> {
-            TableSchema schema = catalog.table(tableId).schema();
-            if (feature.reads(schema.fields().get(field).name(), schema)) {
-              found.add(new Suspect(subject.index(), instants));
-            }
-          });
+      catalog
+          .unnamedFields(tableId)
+          .suspected()
+          .forEach(
+              (field, instants) -> {
+                TableSchema schema = catalog.table(tableId).schema();
+                if (feature.reads(schema.fields().get(field).name(), schema)) {
+                  found.add(new Suspect(subject.index(), instants));
+                }
+              });
     }
     suspects = found.toArray(Suspect[]::new);
   }

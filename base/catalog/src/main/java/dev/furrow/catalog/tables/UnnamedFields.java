@@ -1,13 +1,13 @@
 package dev.furrow.catalog.tables;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.Field;
-import java.util.HashSet;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,10 +30,11 @@ public record UnnamedFields(
     List<Integer> fields,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsRows,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Long, List<Integer>> staged,
- @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, TimeRange> suspected) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, TimeRange> suspected) {
   public UnnamedFields {
     fields = List.copyOf(fields);
-    suspected = Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(suspected, Map.of())));
+    suspected =
+        Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(suspected, Map.of())));
     staged =
         Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(staged, Map.of())));
   }
@@ -65,9 +66,15 @@ public record UnnamedFields(
   public UnnamedFields minus(Collection<Integer> named, long time) {
     Set<Integer> gone = Set.copyOf(named);
     Map<Integer, TimeRange> ended = new TreeMap<>(suspected);
-    ended.replaceAll((field, times) -> gone.contains(field) ? new TimeRange(times.from(), Math.min(times.to(), time)) : times);
+    ended.replaceAll(
+        (field, times) ->
+            gone.contains(field) ? new TimeRange(times.from(), Math.min(times.to(), time)) : times);
     return new UnnamedFields(
-        tableId, fields.stream().filter(field -> !gone.contains(field)).toList(), false, staged, ended);
+        tableId,
+        fields.stream().filter(field -> !gone.contains(field)).toList(),
+        false,
+        staged,
+        ended);
   }
 
   /** Those that rows with undeclared names would bring under suspicion. */

@@ -1,6 +1,5 @@
 package dev.furrow.catalog.views;
 
-import dev.furrow.core.rows.TableSchema;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.StoredView;
@@ -9,6 +8,7 @@ import dev.furrow.catalog.tables.Needed;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.TableSchema;
 import org.jspecify.annotations.Nullable;
 
 /**

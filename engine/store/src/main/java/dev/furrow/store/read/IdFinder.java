@@ -117,9 +117,10 @@ public final class IdFinder {
         ids,
         lastAccepted,
         (id, note) -> {
+          Provenance record = NoteFinder.read(note.block().columns(), note.row()).provenance();
           if (rows.getOrDefault(new Identity(id, note.time()), Times.NEVER) == note.loggedAt()
-              && NoteFinder.read(note.block().columns(), note.row()).provenance().kind()
-                  == Provenance.Kind.CHANGE) {
+              && record.kind() == Provenance.Kind.CHANGE
+              && !record.isOfPlainSource()) {
             from.put(id.hash(), note.loggedAt());
           }
         });

@@ -3,7 +3,9 @@ package dev.furrow.store.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Postmark;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Provenance.Kind;
 import dev.furrow.core.rows.RowBatch;
@@ -54,6 +56,9 @@ final class ChangeAppender {
 
     /** The times at which a doubt is noted. */
     final NavigableSet<Long> doubted = new TreeSet<>();
+
+    /** By event time, that of the last plain row in this write. */
+    final Map<Long, Postmark> postmarks = new HashMap<>();
 
     /** Its last change that this write has stored. */
     @Nullable Integer lastRow;
@@ -139,6 +144,10 @@ final class ChangeAppender {
         write.stored.add(rows, row);
         if (isJudged && event != null && !rows.isRetraction(row)) {
           event.places.streamed().add(rows.eventTime(row));
+          if (rows.availableAt(row) != Times.NEVER) {
+            event.postmarks.put(
+                rows.eventTime(row), new Postmark(rows.availableAt(row), write.acceptedAt));
+          }
         }
       }
     }
@@ -149,6 +158,10 @@ final class ChangeAppender {
     Verdict againstRetractions = event.retractionsAt(note.time()).judge(note);
     event.add(note);
     if (verdict == Verdict.OVERTAKEN) {
+      return;
+    }
+    if (note.provenance().isOfPlainSource()) {
+      deletePlain(row, note, event);
       return;
     }
     boolean isChange = note.provenance().kind() == Kind.CHANGE;
@@ -170,10 +183,47 @@ final class ChangeAppender {
     if (verdict == Verdict.IN_DOUBT || (isChange && againstRetractions == Verdict.IN_DOUBT)) {
       event.times.longStream().sorted().forEach(time -> write.doubt(row, time));
       event.doubted.addAll(event.times);
-    } else if (isChange && !note.provenance().isOfPlainSource()) {
+    } else if (isChange) {
       event.doubted.forEach(time -> write.endNote(Companion.DOUBTED, row, time));
       event.doubted.clear();
     }
+  }
+
+  /** {@link PlainEvents} has judged its own time. At its id's others, it spares the later rows. */
+  private void deletePlain(int row, Note deletion, Event event) {
+    List<Long> spared = new ArrayList<>();
+    for (long time : event.places.streamed()) {
+      Verdict verdict =
+          time == deletion.time()
+              ? Verdict.NEWEST
+              : rivalsAt(time, row, deletion, event).judge(deletion);
+      if (verdict == Verdict.OVERTAKEN) {
+        spared.add(time);
+      } else if (verdict == Verdict.IN_DOUBT) {
+        write.doubt(row, time);
+      }
+    }
+    spared.forEach(event.places.streamed()::remove);
+    replace(row, event.places);
+    event.places.streamed().addAll(spared);
+  }
+
+  private Rivals rivalsAt(long time, int row, Note deletion, Event event) {
+    List<Postmark> marks = new ArrayList<>();
+    write.recent.visit(
+        rows.entity(row),
+        new TimeRange(time, time + 1),
+        PlainEvents.rivalsAcceptedFrom(deletion.provenance(), write.acceptedAt),
+        (stored, at) -> {
+          if (deletion.id().equals(RowId.of(stored, at))
+              && PlainEvents.postmarkOf(stored, at) instanceof Postmark mark) {
+            marks.add(mark);
+          }
+        });
+    if (event.postmarks.get(time) instanceof Postmark mark) {
+      marks.add(mark);
+    }
+    return PlainEvents.rivalsOf(deletion, marks);
   }
 
   private boolean changesNothing(int row, Event event) {

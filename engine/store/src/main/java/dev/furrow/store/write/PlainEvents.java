@@ -19,6 +19,7 @@ import dev.furrow.store.read.RecentVersions;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -50,18 +51,8 @@ final class PlainEvents {
     boolean isInDoubt;
     @Nullable Integer lastRow;
 
-    Verdict judge(Note note, long acceptedFrom) {
-      Rivals rivals = new Rivals();
-      for (Postmark mark : stored.values()) {
-        if (mark.acceptedAt() >= acceptedFrom) {
-          rivals.add(
-              new Note(
-                  note.time(),
-                  note.id(),
-                  mark.acceptedAt(),
-                  mark.nearest(note.provenance(), false)));
-        }
-      }
+    Verdict judge(Note note) {
+      Rivals rivals = rivalsOf(note, stored.values());
       rivals.addAll(ofWrite);
       ofWrite.add(note);
       return rivals.judge(note);
@@ -69,9 +60,8 @@ final class PlainEvents {
   }
 
   /** Copies find an instant's versions in different orders, so the least delay counts. */
-  private static final BinaryOperator<Postmark> LAST =
-      BinaryOperator.maxBy(
-          Comparator.comparingLong(Postmark::acceptedAt).thenComparingLong(mark -> -mark.cell()));
+  private static final Comparator<Postmark> AS_ACCEPTED =
+      Comparator.comparingLong(Postmark::acceptedAt).thenComparingLong(mark -> -mark.cell());
 
   private final Map<Integer, Routing> routings = new HashMap<>();
   private final Tables tables;
@@ -133,12 +123,9 @@ final class PlainEvents {
               place.instant(),
               acceptedFrom,
               (stored, row) -> {
-                if (stored.isPresent(Columns.AVAILABLE, row)
+                if (postmarkOf(stored, row) instanceof Postmark mark
                     && byId.get(RowId.of(stored, row)) instanceof Event event) {
-                  Postmark mark =
-                      new Postmark(
-                          stored.cell(Columns.AVAILABLE, row), stored.cell(Columns.ACCEPTED, row));
-                  event.stored.merge(mark.partition(), mark, LAST);
+                  event.stored.merge(mark.partition(), mark, BinaryOperator.maxBy(AS_ACCEPTED));
                 }
               });
           // To end a doubt once more does no harm.
@@ -162,7 +149,7 @@ final class PlainEvents {
       if (recordOf(rows, row) instanceof Provenance record
           && events.getOrDefault(place, Map.of()).get(RowId.of(rows, row)) instanceof Event event) {
         long from = rivalsAcceptedFrom(record, write.acceptedAt);
-        Verdict verdict = event.judge(write.noteOf(row, record), from);
+        Verdict verdict = event.judge(write.noteOf(row, record));
         if (verdict == Verdict.NEWEST && event.isInDoubt) {
           write.endNote(Companion.DOUBTED, row, place.time());
           event.isInDoubt = false;
@@ -204,8 +191,32 @@ final class PlainEvents {
   }
 
   /** Whatever was accepted earlier precedes the record. */
-  private static long rivalsAcceptedFrom(Provenance record, long now) {
+  static long rivalsAcceptedFrom(Provenance record, long now) {
     return record.isPosted() ? now : Math.clamp(record.writtenAt(), now - LONGEST_SAY, now);
+  }
+
+  static @Nullable Postmark postmarkOf(Columns stored, int row) {
+    return stored.isPresent(Columns.AVAILABLE, row)
+        ? new Postmark(stored.cell(Columns.AVAILABLE, row), stored.cell(Columns.ACCEPTED, row))
+        : null;
+  }
+
+  static Rivals rivalsOf(Note note, Collection<Postmark> marks) {
+    long from = rivalsAcceptedFrom(note.provenance(), note.acceptedAt());
+    Rivals rivals = new Rivals();
+    // Each partition's first stays, since a postmark has no offset.
+    marks.stream()
+        .filter(mark -> mark.acceptedAt() >= from)
+        .sorted(AS_ACCEPTED.reversed())
+        .map(
+            mark ->
+                new Note(
+                    note.time(),
+                    note.id(),
+                    mark.acceptedAt(),
+                    mark.nearest(note.provenance(), false)))
+        .forEach(rivals::add);
+    return rivals;
   }
 
   private static boolean overlap(Part[] parts, long time) {

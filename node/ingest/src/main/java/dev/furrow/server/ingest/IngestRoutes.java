@@ -181,7 +181,8 @@ public final class IngestRoutes implements RouteGroup {
     }
     blankings.refuse(table.schema(), body);
     if (rows.size() > 0) {
-      NamedFields.report(timeline, table.id(), LoadState.STREAMED, body.named(), !body.undeclared().isEmpty());
+      NamedFields.report(
+          timeline, table.id(), LoadState.STREAMED, body.named(), !body.undeclared().isEmpty());
     }
 
     if ((table.kafka() != null && !table.takesHttpRows())

@@ -1,10 +1,10 @@
 package dev.furrow.server.ingest;
 
 import dev.furrow.catalog.Catalog;
-import dev.furrow.core.Level;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.timeline.Timeline;
@@ -26,11 +26,14 @@ public final class NamedFields {
   /**
    * @param withUndeclared whether they are streamed, and have had other names too
    */
-  public static void report(Timeline timeline, int tableId, long loadId, BitSet named, boolean withUndeclared) {
+  public static void report(
+      Timeline timeline, int tableId, long loadId, BitSet named, boolean withUndeclared) {
     Catalog catalog = timeline.catalog();
     UnnamedFields unnamed = catalog.unnamedFields(tableId);
     boolean raisesSuspicion =
-        withUndeclared && catalog.cluster().level().isAtLeast(Level.V0_5) && !unnamed.unsuspected(catalog.table(tableId)).isEmpty();
+        withUndeclared
+            && catalog.cluster().level().isAtLeast(Level.V0_5)
+            && !unnamed.unsuspected(catalog.table(tableId)).isEmpty();
     List<Integer> news = unnamed.among(named, loadId);
     if (!news.isEmpty() || unnamed.awaitsRowsOf(loadId) || raisesSuspicion) {
       Command report = new Command.ReportNamedFields(tableId, loadId, news, raisesSuspicion);

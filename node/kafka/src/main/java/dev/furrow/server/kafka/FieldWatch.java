@@ -1,13 +1,12 @@
 package dev.furrow.server.kafka;
 
-import java.util.function.BiConsumer;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RollCall;
 import dev.furrow.core.rows.Row;
 import java.util.BitSet;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Holds a topic's records to the {@link RollCall}. Not thread-safe. */

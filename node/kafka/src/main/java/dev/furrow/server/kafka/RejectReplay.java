@@ -71,7 +71,9 @@ final class RejectReplay {
             table,
             decoder,
             () -> timeline.catalog().unnamedFields(table.id()),
-            (named, withUndeclared) -> NamedFields.report(timeline, table.id(), LoadState.STREAMED, named, withUndeclared));
+            (named, withUndeclared) ->
+                NamedFields.report(
+                    timeline, table.id(), LoadState.STREAMED, named, withUndeclared));
     Map<Fate, Long> counts = new EnumMap<>(Fate.class);
     for (List<Reject> page = rejectPages.nextPage();
         !page.isEmpty();

@@ -7,7 +7,6 @@ import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.features.Status;
 import dev.furrow.features.Values;
-import dev.furrow.testing.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -313,7 +312,8 @@ class TopicMishapsTest {
     send(1, DAY_AGO, 9000);
     catchUp();
     assertThat(amount(1, node.now())).isEqualTo("9000");
-    assertThat(node.values(List.of("shown@v1:amount"), 1, misspelt, misspelt).isDegraded(0)).isTrue();
+    assertThat(node.values(List.of("shown@v1:amount"), 1, misspelt, misspelt).isDegraded(0))
+        .isTrue();
   }
 
   private void define(String sourceOrViewsKafka) {

@@ -1,6 +1,5 @@
 package dev.furrow.server.models;
 
-import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.tables.Extent;
@@ -15,6 +14,7 @@ import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import dev.furrow.features.Evaluator;
 import dev.furrow.features.Plan;
+import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.server.node.Watermarks;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.WatermarkHistory;
@@ -224,7 +224,10 @@ public final class Feeds {
         continue;
       }
       if (evaluator.tookAsServed(tableIds[feed])) {
-        worst = worst.worse(ofOtherPartitions(catalog, served, store.keptWatermarks(), watermark, time, snapshot));
+        worst =
+            worst.worse(
+                ofOtherPartitions(
+                    catalog, served, store.keptWatermarks(), watermark, time, snapshot));
         worst = worst.worse(judge(catalog, feed, served, age, time, snapshot));
       }
       if (evaluator.tookSimulated(tableIds[feed])) {

@@ -19,7 +19,6 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
