@@ -1,4 +1,4 @@
-# The upgrade from 0.3.0 marks right values
+# The upgrade from 0.3.0 marked right values
 
 **Who found it.** A tester (a model).
 
@@ -6,6 +6,9 @@
 
 **Cause.** Nothing that 0.3.0 stored says which sources were change feeds, so `OldDoubles` takes each for one.
 
-**Open.** No fix was tried. To drop the mark would pass a real change feed's doubles as right. The cure is a survey that lists such sources, and a way for a team to say that one was no change feed.
+**Fix.** From level 5 on, a retraction beside its id's new row is no doubt, unless that instant also put the row back. For one id at two times [no rule can tell](610-doubled-by-release-030.md), so the team does: `fixed_entity: false` lifts the marks from that apply on.
+`/v1/shortfalls` lists the features that may be marked, with both remedies.
 
-**Test,** expected to fail. `ChangeFeedTest.anUpgradeDoubtsNoTimeThatAPlainFeedHadCorrected`.
+**Limit.** It lists every such source while its windows reach the upgrade. No survey says which have doubles.
+
+**Tests.** Two cases of `WholeOrMarkedTest`, and `ChangeFeedTest.anUpgradeDoubtsNoTimeThatAPlainFeedHadCorrected`.

@@ -3,6 +3,7 @@ package dev.furrow.registry;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.tables.Coverage;
+import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.FeatureRef;
@@ -59,7 +60,23 @@ public record Shortfall(Status status, String reason, @Micros long wholeFrom) {
     }
     return health.degradations(feature).reversed().stream()
         .findFirst()
+        .or(() -> mayHaveDoubles(catalog, feature, time))
         .map(reason -> new Shortfall(Status.DEGRADED, reason, Times.NEVER));
+  }
+
+  /** Only a read finds out which entities have any. */
+  private static Optional<String> mayHaveDoubles(Catalog catalog, Feature feature, long time) {
+    long upgradedAt = catalog.upgradeOf(feature.view().tableId());
+    if (upgradedAt == Times.NEVER) {
+      return Optional.empty();
+    }
+    Table source = catalog.table(feature.view().tableId());
+    return source.isPlainAt(time)
+            || feature.reach(time) > upgradedAt + Times.of(source.greatestMaxFuture())
+        ? Optional.empty()
+        : Optional.of(
+            "an entity is marked if %s had one of its ids at two times before release 0.4.0 (load those times again, or apply `fixed_entity: false` if it never was a change feed)"
+                .formatted(source.name()));
   }
 
   private static long windowFilledAt(Catalog catalog, Feature feature, long time) {

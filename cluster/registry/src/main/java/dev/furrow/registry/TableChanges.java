@@ -498,9 +498,20 @@ final class TableChanges {
     boolean isOld =
         deliberation.since(Level.V0_3)
             && !deliberation.catalog.cluster().follows(Level.V0_3, before.createdAt());
-    return old.followedBy(kafka, rule, deliberation.time, isOld)
-        .withFixedEntity(setting("fixed_entity", old.fixedEntity(), declared.fixedEntity(), edits))
-        .withOptional(setting("optional", old.optional(), declared.optional(), edits));
+    StreamSettings next =
+        old.followedBy(kafka, rule, deliberation.time, isOld)
+            .withFixedEntity(
+                setting("fixed_entity", old.fixedEntity(), declared.fixedEntity(), edits))
+            .withOptional(setting("optional", old.optional(), declared.optional(), edits));
+    if (!deliberation.since(Level.V0_5)
+        || deliberation.catalog.upgradeOf(before.id()) == Times.NEVER) {
+      return next;
+    }
+    next = next.vouchedAt(deliberation.time);
+    if (old.plain() == null && next.plain() != null) {
+      edits.add("an id at two times is no longer marked");
+    }
+    return next;
   }
 
   /** Whoever moves {@code start_from} back must not take the skipped records for read. */

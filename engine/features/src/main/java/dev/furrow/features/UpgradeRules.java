@@ -76,7 +76,16 @@ record UpgradeRules(
     long upgradedAt = read.catalog().upgradeOf(tableId);
     return sight.acceptedBy() >= upgradedAt
             && from <= upgradedAt + Times.of(read.catalog().table(tableId).greatestMaxFuture())
-        ? reader.newestDoubled(read.store(), tableId, read.entity(), from, to, upgradedAt, sight)
+            && !read.catalog().table(tableId).isPlainAt(sight.acceptedBy())
+        ? reader.newestDoubled(
+            read.store(),
+            tableId,
+            read.entity(),
+            from,
+            to,
+            upgradedAt,
+            read.catalog().cluster().follows(Level.V0_5, sight.acceptedBy()),
+            sight)
         : Times.BEGINNING;
   }
 }

@@ -24,6 +24,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.Stamp;
 import dev.furrow.registry.Command;
+import dev.furrow.registry.Shortfall;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -617,6 +618,40 @@ class WholeOrMarkedTest {
     assertThat(LongStream.rangeClosed(1, 5).mapToObj(k -> read("a@v1:sum", k).apply(upgraded)))
         .containsExactly("100 degraded", "100 degraded", "220 degraded", "0 degraded", "120");
     assertThat(read("a@v1:sum", 1).apply(shard.advanceTo(day(27)))).isEqualTo("0");
+  }
+
+  @Test
+  void aTeamsWordThatItsSourceIsPlainLiftsTheMarksFromThenOn() {
+    sourceOfRelease030();
+    shard.stream("s", row(1, -5, "a", 100) + row(1, -4, "a", 120));
+    Twins.finishUpgrade(shard);
+    long upgraded = shard.now();
+    assertThat(Shortfall.ofAll(shard.catalog(), shard.now()).toString())
+        .contains("fixed_entity: false");
+    shard.define(sourceWith("a").replace("team: t,", "team: t, fixed_entity: false,"));
+    long vouched = shard.now();
+    assertThat(Shortfall.ofAll(shard.catalog(), vouched)).isEmpty();
+    shard.define(sourceWith("a").replace("team: t,", "team: t, fixed_entity: true,"));
+
+    assertThat(LongStream.of(upgraded, vouched, shard.now()).mapToObj(read("a@v1:sum", 1)))
+        .containsExactly("220 degraded", "220", "220 degraded");
+  }
+
+  @Test
+  void aTimeThatOneCallCorrectedIsPlainFromLevelFiveOn() {
+    sourceOfRelease030();
+    shard.stream("s", row(1, -4, "a", 100) + row(2, -4, "a", 100));
+    shard.stream("s", retracted(row(1, -4, "a", 100)) + row(1, -5, "a", 100));
+    shard.stream(
+        "s", row(2, -5, "a", 100) + row(2, -4, "a", 100) + retracted(row(2, -4, "a", 100)));
+    long atLevelFour = shard.upgrade();
+    Twins.finishUpgrade(shard);
+
+    assertThat(LongStream.of(atLevelFour, shard.now()).mapToObj(read("a@v1:sum", 1)))
+        .containsExactly("100 degraded", "100");
+    assertThat(read("a@v1:sum", 2).apply(shard.now()))
+        .as("moved, moved back and deleted")
+        .isEqualTo("100 degraded");
   }
 
   @Test

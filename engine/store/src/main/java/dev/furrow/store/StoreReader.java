@@ -147,6 +147,7 @@ public interface StoreReader {
       long from,
       long to,
       long upgradedAt,
+      boolean sparesCorrections,
       Sight sight);
 
   /**

@@ -13,7 +13,6 @@ import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.TopicRig.TopicRecord;
 import dev.furrow.store.engine.Reader;
-import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -131,7 +130,6 @@ class ChangeFeedTest {
   }
 
   @Test
-  @KnownBug(failsWith = "an event that counted once")
   void anUpgradeDoubtsNoTimeThatAPlainFeedHadCorrected() {
     harness.write(TABLE, LoadState.STREAMED, TYPES, List.of(event(20)));
     harness.write(TABLE, LoadState.STREAMED, TYPES, List.of(event(20).retracted(), event(10)));
@@ -142,7 +140,7 @@ class ChangeFeedTest {
     assertThat(
             Reader.waiting()
                 .newestDoubled(
-                    harness.store, TABLE, EntityKey.of(1), 0, Times.NEVER, upgradedAt, sight))
+                    harness.store, TABLE, EntityKey.of(1), 0, Times.NEVER, upgradedAt, true, sight))
         .as("an event that counted once")
         .isEqualTo(Times.BEGINNING);
   }
@@ -159,7 +157,7 @@ class ChangeFeedTest {
         () ->
             Reader.waiting()
                 .newestDoubled(
-                    harness.store, TABLE, EntityKey.of(1), 0, Times.NEVER, upgradedAt, sight);
+                    harness.store, TABLE, EntityKey.of(1), 0, Times.NEVER, upgradedAt, true, sight);
     assertThat(doubled.getAsLong()).isEqualTo(20);
 
     Removal erased = _ -> entity -> _ -> entity.equals(EntityKey.of(2));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.core.Micros;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param lanes which lanes made up the watermark after each change of the rule, oldest first
  * @param restarts when a topic came or went, or its watermark came to ask for more, oldest first
  * @param fixedEntity whether no update of a change feed gives a row to another entity
+ * @param plain for a source from before release 0.4.0, the acceptance times at which its team says
+ *     that it never was a change feed
  */
 public record StreamSettings(
     @Nullable KafkaSettings kafka,
@@ -35,7 +38,8 @@ public record StreamSettings(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sparse,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Lanes> lanes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> restarts,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean fixedEntity) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean fixedEntity,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TimeRange plain) {
   /** For this long a node that lags may still go by the old rule. */
   private static final long OLD_RULE_LASTS = Times.SECOND;
 
@@ -59,39 +63,74 @@ public record StreamSettings(
   }
 
   public StreamSettings(@Nullable KafkaSettings kafka, long completeFrom, Watermark watermark) {
-    this(kafka, completeFrom, watermark, null, null, List.of(), List.of(), List.of(), null);
+    this(kafka, completeFrom, watermark, null, null, List.of(), List.of(), List.of(), null, null);
   }
 
   public StreamSettings withFixedEntity(@Nullable Boolean isFixed) {
     return new StreamSettings(
-        kafka, completeFrom, watermark, optional, usual, sparse, lanes, restarts, isFixed);
+        kafka, completeFrom, watermark, optional, usual, sparse, lanes, restarts, isFixed, plain);
+  }
+
+  /** Takes {@code fixed_entity: false} as the team's word, once and until it is taken back. */
+  public StreamSettings vouchedAt(long time) {
+    boolean isPlain = Boolean.FALSE.equals(fixedEntity);
+    TimeRange times = plain;
+    if (isPlain && plain == null) {
+      times = new TimeRange(time, Times.NEVER);
+    } else if (!isPlain && plain != null) {
+      times = new TimeRange(plain.from(), Math.min(plain.to(), time));
+    }
+    return new StreamSettings(
+        kafka,
+        completeFrom,
+        watermark,
+        optional,
+        usual,
+        sparse,
+        lanes,
+        restarts,
+        fixedEntity,
+        times);
+  }
+
+  public boolean isPlainAt(long asOf) {
+    return plain != null && plain.contains(asOf);
   }
 
   public StreamSettings withCompleteFrom(long time) {
     return new StreamSettings(
-        kafka, time, watermark, optional, usual, sparse, lanes, restarts, fixedEntity);
+        kafka, time, watermark, optional, usual, sparse, lanes, restarts, fixedEntity, plain);
   }
 
   public StreamSettings withOptional(@Nullable List<String> fields) {
     return new StreamSettings(
-        kafka, completeFrom, watermark, fields, usual, sparse, lanes, restarts, fixedEntity);
+        kafka, completeFrom, watermark, fields, usual, sparse, lanes, restarts, fixedEntity, plain);
   }
 
   public StreamSettings withUsual(UsualFields fields) {
     return new StreamSettings(
-        kafka, completeFrom, watermark, optional, fields, sparse, lanes, restarts, fixedEntity);
+        kafka,
+        completeFrom,
+        watermark,
+        optional,
+        fields,
+        sparse,
+        lanes,
+        restarts,
+        fixedEntity,
+        plain);
   }
 
   public StreamSettings withSparse(String field) {
     List<String> all = append(sparse, field);
     return new StreamSettings(
-        kafka, completeFrom, watermark, optional, usual, all, lanes, restarts, fixedEntity);
+        kafka, completeFrom, watermark, optional, usual, all, lanes, restarts, fixedEntity, plain);
   }
 
   /** In place of all that release 0.3.0 kept about fields. */
   public StreamSettings presuming(List<String> fields) {
     return new StreamSettings(
-        kafka, completeFrom, watermark, null, null, fields, lanes, restarts, fixedEntity);
+        kafka, completeFrom, watermark, null, null, fields, lanes, restarts, fixedEntity, plain);
   }
 
   /**
@@ -113,7 +152,8 @@ public record StreamSettings(
         sparse,
         numbers.equals(lanesAt(time)) ? lanes : append(lanes, new Lanes(time, numbers, used)),
         !staysWithoutTopic && voidsWatermarks(topic, rule) ? append(restarts, time) : restarts,
-        fixedEntity);
+        fixedEntity,
+        plain);
   }
 
   /** A topic's lanes are its partitions, so they can't be exchanged for new ones. */

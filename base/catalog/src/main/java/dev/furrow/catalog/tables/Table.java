@@ -111,6 +111,12 @@ public record Table(
     return stream != null && Boolean.TRUE.equals(stream.fixedEntity());
   }
 
+  /** See {@link StreamSettings#plain}. */
+  public boolean isPlainAt(long asOf) {
+    StreamSettings last = formerStream == null ? stream : formerStream.settings();
+    return last != null && last.isPlainAt(asOf);
+  }
+
   /** The fields that its definition calls optional, in the table's order. */
   public List<String> optionalFields() {
     Set<String> listed = new HashSet<>(Objects.requireNonNullElse(schema.optional(), List.of()));

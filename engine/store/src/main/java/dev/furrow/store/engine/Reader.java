@@ -396,6 +396,7 @@ public final class Reader implements StoreReader {
       long from,
       long to,
       long upgradedAt,
+      boolean sparesCorrections,
       Sight sight) {
     Table table = ((FolderStore) store).tableAt(tableId, sight);
     return from < to
@@ -409,7 +410,14 @@ public final class Reader implements StoreReader {
                     cached == null ? null : cached.cache,
                     onLongWork)
         ? judging(oldDoubles)
-            .newest(table, entity, new TimeRange(from, to), upgradedAt, sight, onLongWork)
+            .newest(
+                table,
+                entity,
+                new TimeRange(from, to),
+                upgradedAt,
+                sparesCorrections,
+                sight,
+                onLongWork)
         : Times.BEGINNING;
   }
 

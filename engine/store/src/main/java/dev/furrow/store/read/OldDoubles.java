@@ -6,6 +6,8 @@ import dev.furrow.core.Times;
 import dev.furrow.store.Loads;
 import dev.furrow.store.PurgeMark;
 import dev.furrow.store.Sight;
+import dev.furrow.store.block.BlockSet;
+import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.RowId;
 import dev.furrow.store.bytes.Buffer;
@@ -42,6 +44,7 @@ public final class OldDoubles {
 
   private final EventFinder stream;
   private final EventFinder events;
+  private final BlockSet versions;
   private final Buffer noHead = new Buffer();
 
   // A training set has no cache, and reads an entity many times in a row.
@@ -51,6 +54,7 @@ public final class OldDoubles {
   public OldDoubles(boolean residentOnly) {
     stream = new EventFinder(residentOnly);
     events = new EventFinder(residentOnly);
+    versions = new BlockSet(residentOnly, null);
   }
 
   /**
@@ -102,6 +106,7 @@ public final class OldDoubles {
       EntityKey entity,
       TimeRange range,
       long upgradedAt,
+      boolean sparesCorrections,
       Sight sight,
       Runnable onLongWork) {
     Rows rows = rowsOf(table, entity, sight, onLongWork);
@@ -109,13 +114,50 @@ public final class OldDoubles {
       return Times.BEGINNING;
     }
     Map<RowId, List<Place>> sent = places(rows.streamed(), rows.repeated(), onLongWork);
-    return places(rows.visible(), rows.repeated(), onLongWork).entrySet().stream()
+    Map<RowId, List<Place>> shown = places(rows.visible(), rows.repeated(), onLongWork);
+    sent.forEach(
+        (id, places) -> {
+          if (sparesCorrections && shown.get(id) instanceof List<Place> own) {
+            places.removeIf(
+                old ->
+                    old.acceptedAt() == own.getFirst().acceptedAt()
+                        && onlyRetracts(table, entity, id, old));
+          }
+        });
+    return shown.entrySet().stream()
         .flatMap(
             id -> inDoubt(id.getValue(), sent.getOrDefault(id.getKey(), List.of()), upgradedAt))
         .mapToLong(Place::time)
         .filter(range::contains)
         .max()
         .orElse(Times.BEGINNING);
+  }
+
+  /**
+   * Whether an instant did nothing there but retract an earlier row. Beside the id's new row, that
+   * is a correction: a change feed would have had to move it back before deleting it.
+   */
+  private boolean onlyRetracts(Table table, EntityKey entity, RowId id, Place place) {
+    long time = place.time();
+    versions.reset(table.dictionaries(), time, time + 1);
+    for (Part part : table.parts()) {
+      if (part.isStreamed() && part.overlaps(time, time + 1)) {
+        part.find(entity, versions);
+      }
+    }
+    long lastRowAt = Times.BEGINNING;
+    for (int i = 0; i < versions.size(); i++) {
+      BlockView block = versions.get(i);
+      for (int row = block.firstRowFrom(time); row < block.firstRowFrom(time + 1); row++) {
+        Version one = Version.of(block, row, 0);
+        if (!one.isRetraction()
+            && one.loggedAt() <= place.acceptedAt()
+            && id.equals(RowId.of(block.columns(), row))) {
+          lastRowAt = Math.max(lastRowAt, one.loggedAt());
+        }
+      }
+    }
+    return lastRowAt != Times.BEGINNING && lastRowAt < place.acceptedAt();
   }
 
   private Rows rowsOf(Table table, EntityKey entity, Sight sight, Runnable onLongWork) {
@@ -207,6 +249,6 @@ public final class OldDoubles {
 
   /** See {@link EventFinder#release}. */
   public long release() {
-    return stream.release() + events.release();
+    return stream.release() + events.release() + versions.release();
   }
 }
