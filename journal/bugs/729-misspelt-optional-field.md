@@ -12,6 +12,7 @@
 
 **No fix is possible** once some row has named the field. A producer that drops it sends the same bytes as one whose value is null, which is what `optional` allows. Leaving the line out makes both a reject.
 
-**Open.** A record still blanks a field that only the upgrade from 0.3.0 made optional, as 0.3.0's manual said it would. To mark that, the shard would have to read the replaced version as it applies the record. That may be in the archive, for which no write can wait. It was not built.
+**A field that only the upgrade from 0.3.0 made optional.** A record says that it left one out, and the shard notes a doubt if it erases a value of the same time and id. A record that names them all ends that. Each such record costs a look-up.
+A plain source looks back only two days, since older rows may be in the archive. A row at another time is taken whole, as 0.3.0's manual said.
 
-**Tests.** `TopicMishapsTest.anOptionalFieldThatNoRecordNamesIsNoPlainZero`. The blanking has no test.
+**Tests.** Two cases of `TopicMishapsTest`.

@@ -48,6 +48,7 @@ public record Postmark(long cell, long acceptedAt) {
         Provenance.NO_KEY,
         isTrusted ? Provenance.Clock.TRUSTED : Provenance.Clock.DOUBTED,
         Provenance.KeyRole.SHARED,
+        false,
         false);
   }
 }

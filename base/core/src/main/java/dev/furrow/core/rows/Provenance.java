@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param role what the definition said of that key, when the record was read
  * @param isInTurn whether a reader gave it to its shard, as opposed to a replay. Level 4 did not
  *     say.
+ * @param isPartial whether it left out a field that only an upgrade made optional
  */
 public record Provenance(
     Kind kind,
@@ -30,7 +31,8 @@ public record Provenance(
     long key,
     Clock clock,
     KeyRole role,
-    boolean isInTurn) {
+    boolean isInTurn,
+    boolean isPartial) {
   /** What the record does. Their order is stored. */
   public enum Kind {
     ROW,
@@ -99,6 +101,7 @@ public record Provenance(
   private static final List<KeyRole> ROLES = List.of(KeyRole.values());
   private static final int OFFSET_BITS = 44;
   private static final int IN_TURN = 1 << 12;
+  private static final int PARTIAL = 1 << 13;
 
   /** By how much two writers' clocks may differ. */
   private static final long SKEW = 2 * Times.SECOND;
@@ -106,7 +109,17 @@ public record Provenance(
   public Provenance(
       Kind kind, int topic, int partition, int epoch, long offset, long writtenAt, long key) {
     this(
-        kind, topic, partition, epoch, offset, writtenAt, key, Clock.UNJUDGED, KeyRole.NONE, false);
+        kind,
+        topic,
+        partition,
+        epoch,
+        offset,
+        writtenAt,
+        key,
+        Clock.UNJUDGED,
+        KeyRole.NONE,
+        false,
+        false);
   }
 
   /** The reverse of {@link #cells}. */
@@ -121,8 +134,9 @@ public record Provenance(
         cell.applyAsLong(5),
         cell.applyAsLong(6),
         stored(CLOCKS, (traits >>> 4) & 0xf),
-        stored(ROLES, (traits & ~IN_TURN) >>> 8),
-        (traits & IN_TURN) != 0);
+        stored(ROLES, (traits & ~(IN_TURN | PARTIAL)) >>> 8),
+        (traits & IN_TURN) != 0,
+        (traits & PARTIAL) != 0);
   }
 
   private static <T> T stored(List<T> all, long index) {
@@ -135,18 +149,22 @@ public record Provenance(
   @SuppressWarnings("EnumOrdinal") // Each promises its order.
   public long[] cells() {
     long traits =
-        kind.ordinal() | clock.ordinal() << 4 | role.ordinal() << 8 | (isInTurn ? IN_TURN : 0);
+        kind.ordinal()
+            | clock.ordinal() << 4
+            | role.ordinal() << 8
+            | (isInTurn ? IN_TURN : 0)
+            | (isPartial ? PARTIAL : 0);
     return new long[] {traits, topic, partition, epoch, offset, writtenAt, key};
   }
 
   public Provenance as(Kind other) {
     return new Provenance(
-        other, topic, partition, epoch, offset, writtenAt, key, clock, role, isInTurn);
+        other, topic, partition, epoch, offset, writtenAt, key, clock, role, isInTurn, isPartial);
   }
 
   public Provenance judged(Clock worth, KeyRole meaning) {
     return new Provenance(
-        kind, topic, partition, epoch, offset, writtenAt, key, worth, meaning, isInTurn);
+        kind, topic, partition, epoch, offset, writtenAt, key, worth, meaning, isInTurn, isPartial);
   }
 
   /**
@@ -168,15 +186,31 @@ public record Provenance(
   /** As a plain source's record, whose key says nothing. */
   public Provenance asPlain(Kind other) {
     return new Provenance(
-        other, topic, partition, epoch, offset, writtenAt, NO_KEY, clock, KeyRole.SHARED, isInTurn);
+        other,
+        topic,
+        partition,
+        epoch,
+        offset,
+        writtenAt,
+        NO_KEY,
+        clock,
+        KeyRole.SHARED,
+        isInTurn,
+        isPartial);
   }
 
   public boolean isOfPlainSource() {
     return role == KeyRole.SHARED && isOfSource();
   }
 
+  public Provenance partial() {
+    return new Provenance(
+        kind, topic, partition, epoch, offset, writtenAt, key, clock, role, isInTurn, true);
+  }
+
   public Provenance inTurn(boolean is) {
-    return new Provenance(kind, topic, partition, epoch, offset, writtenAt, key, clock, role, is);
+    return new Provenance(
+        kind, topic, partition, epoch, offset, writtenAt, key, clock, role, is, isPartial);
   }
 
   /** For a row of a log entry. Only a shard itself gives a view a {@link Kind#RETRACTION}. */

@@ -16,6 +16,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Finds the streamed versions that were accepted after a record may have been written. */
 public final class RecentVersions {
@@ -45,6 +47,22 @@ public final class RecentVersions {
 
   /** Whether the last of those with a row's identity says just what the row does. */
   public boolean endWith(RowBatch rows, int row, long acceptedFrom) {
+    return lastMatches(rows, row, acceptedFrom, last -> isSame(last, rows, row));
+  }
+
+  /** Whether that one has a value where the row has none. */
+  public boolean endWithMoreThan(RowBatch rows, int row, long acceptedFrom) {
+    return lastMatches(
+        rows,
+        row,
+        acceptedFrom,
+        last ->
+            IntStream.range(0, rows.fieldCount())
+                .anyMatch(
+                    field -> rows.isNull(field, row) && !last.block().isNull(field, last.row())));
+  }
+
+  private boolean lastMatches(RowBatch rows, int row, long acceptedFrom, Predicate<Version> test) {
     TimeRange instant = new TimeRange(rows.eventTime(row), rows.eventTime(row) + 1);
     RowId id = RowId.of(rows, row);
     try (Table.Pinned pinned = pin(instant, acceptedFrom)) {
@@ -59,7 +77,7 @@ public final class RecentVersions {
               own.add(one);
             }
           });
-      return !own.isEmpty() && isSame(Collections.max(own, Version.BY_STRENGTH), rows, row);
+      return !own.isEmpty() && test.test(Collections.max(own, Version.BY_STRENGTH));
     }
   }
 

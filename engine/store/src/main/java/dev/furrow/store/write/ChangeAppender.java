@@ -172,6 +172,7 @@ final class ChangeAppender {
       replace(row, event.places);
       return;
     }
+    boolean blanks = write.blanks(row, event.lastRow, Times.BEGINNING);
     if (isChange) {
       replace(row, event.places);
       event.lastRow = row;
@@ -180,7 +181,10 @@ final class ChangeAppender {
       write.stored.add(write.retraction(row, note.time()));
       event.places.streamed().remove(note.time());
     }
-    if (verdict == Verdict.IN_DOUBT || (isChange && againstRetractions == Verdict.IN_DOUBT)) {
+    if (blanks
+        || (note.provenance().isPartial() && !event.doubted.isEmpty())
+        || verdict == Verdict.IN_DOUBT
+        || (isChange && againstRetractions == Verdict.IN_DOUBT)) {
       event.times.longStream().sorted().forEach(time -> write.doubt(row, time));
       event.doubted.addAll(event.times);
     } else if (isChange) {

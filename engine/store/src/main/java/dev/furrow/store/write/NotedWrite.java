@@ -64,6 +64,20 @@ final class NotedWrite {
     return recent.endWith(rows, row, acceptedFrom);
   }
 
+  /**
+   * Whether a {@linkplain Provenance#isPartial partial} row erases a value of that version. Nobody
+   * has said that leaving it out means null.
+   */
+  boolean blanks(int row, @Nullable Integer earlier, long acceptedFrom) {
+    if (!(rows.provenance(row) instanceof Provenance record && record.isPartial())) {
+      return false;
+    }
+    return earlier == null
+        ? recent.endWithMoreThan(rows, row, acceptedFrom)
+        : IntStream.range(0, rows.fieldCount())
+            .anyMatch(field -> rows.isNull(field, row) && !rows.isNull(field, earlier));
+  }
+
   /** A row's entity and id at a time, as a retraction. */
   Row retraction(int row, long time) {
     return identity(row, time, rows.fieldCount()).retract();

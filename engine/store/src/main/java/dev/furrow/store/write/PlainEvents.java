@@ -95,6 +95,7 @@ final class PlainEvents {
         from = Math.min(from, rivalsFrom);
         if (rivalsFrom <= mixedUntil
             || record.isOutOfTurn()
+            || record.isPartial()
             || overlap(doubts, rows.eventTime(row))) {
           events
               .computeIfAbsent(
@@ -150,7 +151,11 @@ final class PlainEvents {
           && events.getOrDefault(place, Map.of()).get(RowId.of(rows, row)) instanceof Event event) {
         long from = rivalsAcceptedFrom(record, write.acceptedAt);
         Verdict verdict = event.judge(write.noteOf(row, record));
-        if (verdict == Verdict.NEWEST && event.isInDoubt) {
+        if (verdict == Verdict.NEWEST
+            && write.blanks(row, event.lastRow, write.acceptedAt - LONGEST_SAY)) {
+          write.doubt(row, place.time());
+          event.isInDoubt = true;
+        } else if (verdict == Verdict.NEWEST && event.isInDoubt && !record.isPartial()) {
           write.endNote(Companion.DOUBTED, row, place.time());
           event.isInDoubt = false;
         } else if (verdict != Verdict.NEWEST && !write.repeats(row, event.lastRow, from)) {

@@ -151,9 +151,12 @@ final class ViewAppender {
 
   private void apply(int row, Note note, History history) {
     Verdict verdict = history.judge(note);
-    if (verdict == Verdict.IN_DOUBT && !changesNothing(row, note, history)) {
+    if ((verdict == Verdict.IN_DOUBT && !changesNothing(row, note, history))
+        || (verdict != Verdict.OVERTAKEN
+            && write.blanks(row, history.lastRows.get(note.time()), Times.BEGINNING))) {
       write.doubt(row, note.time());
     } else if (verdict == Verdict.NEWEST
+        && !note.provenance().isPartial()
         && write.has(Companion.DOUBTED)
         && history.named.contains(note.time())) {
       write.endNote(Companion.DOUBTED, row, note.time());

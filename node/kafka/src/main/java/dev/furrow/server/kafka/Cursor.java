@@ -243,7 +243,7 @@ final class Cursor implements AutoCloseable {
               .inTurn(context.assignment().level().isAtLeast(Level.V0_5));
       Form form =
           record.value() == null ? Form.TOMBSTONE : Form.of(row, context.decoder().saidDeleted());
-      Provenances.give(context.assignment(), row, source, LogSampler.timeOf(record), form, now);
+      Provenances.give(context.decoder(), row, source, LogSampler.timeOf(record), form, now);
     }
     feed.add(row);
     if (feed.holdsLargeWrite()) {

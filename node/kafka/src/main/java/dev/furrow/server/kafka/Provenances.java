@@ -98,9 +98,13 @@ final class Provenances {
    * @param readAt when the reader met the record
    */
   static void give(
-      Assignment assignment, Row row, Provenance source, long timestamp, Form form, long readAt) {
+      RecordDecoder decoder, Row row, Provenance source, long timestamp, Form form, long readAt) {
+    Assignment assignment = decoder.assignment();
     Table table = assignment.table();
     Provenance record = judge(assignment, source, timestamp, row.eventTime(), form);
+    if (form == Form.ROW && record.isJudged() && decoder.leftOutPresumed()) {
+      record = record.partial();
+    }
     if (table.kind() != Table.Kind.STORED_VIEW) {
       row.provenance(
           record.inSource(table.hasFixedEntity(), row.provenance() != null, row.isRetraction()));

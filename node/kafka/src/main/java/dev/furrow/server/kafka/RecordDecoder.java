@@ -6,12 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.RollCall;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
@@ -60,6 +62,9 @@ final class RecordDecoder implements AutoCloseable {
   /** The parts of the key that even a record which is skipped must name. */
   private final BitSet namedParts = new BitSet();
 
+  /** The fields that only an upgrade made optional. */
+  private final int[] presumed;
+
   /** The one that gave the last row. */
   private RecordFormat last;
 
@@ -97,6 +102,11 @@ final class RecordDecoder implements AutoCloseable {
     }
     tracer = new RejectTracer(assignment, scope -> new RecordFormat(assignment, scope, registry));
     last = whole;
+    presumed =
+        RollCall.positions(
+                schema, assignment.table().omissible(UnnamedFields.none(schema.id())).presumed())
+            .stream()
+            .toArray();
   }
 
   /** For records that are in the quarantine. */
@@ -296,6 +306,15 @@ final class RecordDecoder implements AutoCloseable {
   /** The fields that the last row named, unless it {@link #deletes}. */
   BitSet named() {
     return whole.named();
+  }
+
+  boolean leftOutPresumed() {
+    for (int field : presumed) {
+      if (!named().get(field)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Row read(RecordFormat format, ByteBuffer value, long now) {

@@ -118,7 +118,7 @@ final class RejectReplay {
       fields.check(row, reject.time());
       if (Provenances.isNeeded(decoder.assignment(), row)) {
         Provenances.give(
-            decoder.assignment(),
+            decoder,
             row,
             reject.provenance(),
             reject.time(),

@@ -102,6 +102,7 @@ final class OneShardNode implements AutoCloseable {
   private final RejectReplay replay;
   private volatile Catalog catalog = Catalog.EMPTY;
   private Level level;
+  private List<String> presumed = List.of();
   private @Nullable Cursor cursor;
   private Confirmations confirmations = new Confirmations();
 
@@ -170,6 +171,12 @@ final class OneShardNode implements AutoCloseable {
     level = Level.NEWEST;
     submit(now(), new Command.ReportLevels(Map.of("a", level.number())));
     submit(now(), new Command.RaiseLevel(level.number())).result(Result.class);
+    restartReader();
+  }
+
+  /** Has the reader take an optional field for one that only an upgrade made so. */
+  void presume(String field) {
+    presumed = List.of(field);
     restartReader();
   }
 
@@ -274,8 +281,9 @@ final class OneShardNode implements AutoCloseable {
 
   private Assignment assignment() {
     List<Integer> all = IntStream.range(0, topic.partitions()).boxed().toList();
+    Table table = table().withStream(requireNonNull(table().stream()).presuming(presumed));
     return new Assignment(
-        table(), requireNonNull(table().kafka()), Watermark.CAUGHT_UP, all, false, false, level);
+        table, requireNonNull(table().kafka()), Watermark.CAUGHT_UP, all, false, false, level);
   }
 
   @SuppressWarnings("NullAway") // The feed is opened here, so nothing asks a broker where to start.

@@ -316,6 +316,30 @@ class TopicMishapsTest {
         .isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"view", "", "fixed_entity: true,"})
+  void aRecordThatBlanksAFieldWhichOnlyAnUpgradeMadeOptionalIsMarked(String lines) {
+    if (lines.equals("view")) {
+      defineView("optional: [amount],", "");
+    } else {
+      defineSource("optional: [amount]," + lines);
+    }
+    node.presume("amount");
+    send(1, DAY_AGO, 5);
+    catchUp();
+    node.pass(Times.MINUTE);
+    send(2, DAY_AGO, 5);
+    for (long borrower : List.of(1, 1, 2, 3)) {
+      topic.send("" + borrower, row(borrower, DAY_AGO, 0).replace(",\"amount\":0", ""), node.now());
+    }
+    catchUp();
+    assertThat(LongStream.of(1, 2, 3).mapToObj(borrower -> amount(borrower, node.now())))
+        .containsExactly("marked", "marked", lines.equals("view") ? "null" : "0");
+    send(1, DAY_AGO, 6);
+    catchUp();
+    assertThat(amount(1, node.now())).isEqualTo("6");
+  }
+
   private void define(String sourceOrViewsKafka) {
     if (sourceOrViewsKafka.equals("source")) {
       defineSource("fixed_entity: true,");
@@ -336,9 +360,13 @@ class TopicMishapsTest {
   }
 
   private void defineView(String kafka) {
+    defineView("", kafka);
+  }
+
+  private void defineView(String lines, String kafka) {
     node.define(
         "views: [{name: shown, version: 1, feed: stream, features: {amount: long}, %s}]"
-            .formatted(TABLE.formatted("", kafka)));
+            .formatted(TABLE.formatted(lines, kafka)));
   }
 
   private static String row(long borrower, long time, long amount) {
