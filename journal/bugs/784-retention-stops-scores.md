@@ -11,7 +11,7 @@
 **Fix.** `HolderGuard` sees every user's command after it is decided, and holds the catalog that it would leave against the versions in use. It refuses one that would make a score gone, and an apply that would make one not available.
 An apply that makes scores stale says so, in its plan too. A batch source's horizon leaves room to revert its newest load.
 
-**Left.** A revert or `gaps reopen` that leaves history short is accepted, and scores are refused until the next load. Refusing it would keep wrong rows in service.
+A revert or `gaps reopen` that leaves history short gets `warnings` from the same check, at level 5. Refusing it would keep wrong rows in service.
 
 **Test.** `HolderGuardTest`.
 
@@ -23,9 +23,9 @@ An apply that makes scores stale says so, in its plan too. A batch source's hori
 
 **Cause.** `unknown_entity` asks every table. A view's note did not say whether its rows had been visible, and no note said when the first had come.
 
-**Fix.** Every note has both. The second is in the cell of the row's id, which 0.4.0 writes as 0 and never reads, so the format stands. A live score is never refused for it.
+**Fix.** [Every note](709-purge-changes-marks.md) says when its rows stood. A live score is never refused for it.
 
-**Left.** A replay still gets 410 if the note is from 0.4.0, or if the expired rows were at some time all withdrawn, or replaced over 30 times. One time can't say when the entity was known then.
+**Left.** A replay still gets 410 if the note is from 0.4.0.
 
 **Tests.** `UnpurgedTwinTest` and `ExpiredEntitiesTest`.
 

@@ -171,9 +171,10 @@ class Client:
         """Does without a gap's rows. Answers across it are then `degraded`."""
         self.post(path("gaps", gap, "accept"), {"reason": reason})
 
-    def reopen_gap(self, gap: int, *, reason: str) -> None:
-        """Takes an acceptance back."""
-        self.post(path("gaps", gap, "reopen"), {"reason": reason})
+    def reopen_gap(self, gap: int, *, reason: str) -> list[str]:
+        """Takes an acceptance back. Returns warnings, if that stops a version that is in use."""
+        answer = self.post(path("gaps", gap, "reopen"), {"reason": reason})
+        return list(answer.get("warnings", []))
 
     def close_gap(self, gap: int, *, reason: str) -> None:
         """Says that all of a gap's rows have been streamed again."""

@@ -45,7 +45,14 @@ paths:
       responses:
         '200':
           description: The change is committed.
-          content: {application/json: {schema: {$ref: '#/components/schemas/Accepted'}}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [accepted_at]
+                properties:
+                  accepted_at: {$ref: '#/components/schemas/Time'}
+                  warnings: {type: array, items: {type: string}, description: The versions in use whose scores it has stopped.}
   /v1/gaps/{id}/close:
     post:
       operationId: closeGap

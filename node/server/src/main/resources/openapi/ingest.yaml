@@ -310,7 +310,10 @@ paths:
               schema:
                 type: object
                 required: [id, accepted_at]
-                properties: {id: {type: integer}, accepted_at: {$ref: '#/components/schemas/Time'}}
+                properties:
+                  id: {type: integer}
+                  accepted_at: {$ref: '#/components/schemas/Time'}
+                  warnings: {type: array, items: {type: string}, description: The versions in use whose scores it has stopped.}
 components:
   schemas:
     Written:

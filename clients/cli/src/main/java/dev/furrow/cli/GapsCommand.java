@@ -66,6 +66,8 @@ final class GapsCommand extends Subcommand implements Runnable {
 
   private void settle(Settlement gap, String action, String done) {
     String path = "/v1/gaps/" + gap.id + "/" + action;
-    output().result(client().post(path, object("reason", gap.reason)), done.formatted(gap.id));
+    JsonNode answer = client().post(path, object("reason", gap.reason));
+    output().result(answer, done.formatted(gap.id));
+    answer.path("warnings").forEach(warning -> output().note("Warning: " + warning.asString()));
   }
 }

@@ -122,6 +122,7 @@ final class LoadsCommand extends Subcommand implements Runnable {
       @Option(names = "--reason", paramLabel = "TEXT", description = WHY) @Nullable String reason) {
     JsonNode answer = client().post(Staging.path(id) + "/revert", object("reason", reason));
     output().result(answer, "Reverted load " + id + ".");
+    answer.path("warnings").forEach(warning -> output().note("Warning: " + warning.asString()));
   }
 
   private static @Nullable Long micros(@Nullable Instant time) {

@@ -3,6 +3,7 @@ package dev.furrow.client;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -126,9 +127,17 @@ public final class Load {
     client.post(path("abandon"), Map.of());
   }
 
-  /** Hides a published load from now on. Reads of earlier instants still see it. */
-  public void revert() {
-    client.post(path("revert"), Map.of());
+  /**
+   * Hides a published load from now on. Reads of earlier instants still see it. Returns a warning
+   * for each table on which it has stopped the scores of a version in use.
+   */
+  public List<String> revert() {
+    return client
+        .post(path("revert"), Map.of())
+        .path("warnings")
+        .valueStream()
+        .map(warning -> warning.asString())
+        .toList();
   }
 
   private synchronized void count(CompletableFuture<Receipt> chunk) {

@@ -31,7 +31,7 @@ final class HolderGuard {
             .toList();
   }
 
-  /** Throws if the command may not stand. Returns its result, with what an apply must add. */
+  /** Throws if the command may not stand. Returns its result, with what its caller must hear. */
   static Result review(Deliberation deliberation, Result result) {
     Set<Integer> tableIds = weakened(deliberation);
     // Below that level the log has commands, which must be decided as they were.
@@ -44,14 +44,13 @@ final class HolderGuard {
         ErrorCode.REFUSED,
         "nothing was changed, since windows would move back past a retention (load the right rows up to the present instead)",
         guard.newly((catalog, feature) -> RetentionRules.gone(catalog, feature, time)));
+    List<String> stopped =
+        guard.newly((catalog, feature) -> new FeatureHealth(catalog, time).unavailable(feature));
     // Wrong rows must be revertible at once, even if scores are refused until the next load.
     if (!(result instanceof Result.Applied applied)) {
-      return result;
+      return deliberation.since(Level.V0_5) ? warning(result, stopped) : result;
     }
-    Deliberation.failFor(
-        ErrorCode.REFUSED,
-        "nothing was applied",
-        guard.newly((catalog, feature) -> new FeatureHealth(catalog, time).unavailable(feature)));
+    Deliberation.failFor(ErrorCode.REFUSED, "nothing was applied", stopped);
     Stream<String> lags =
         guard
             .newly(
@@ -63,6 +62,15 @@ final class HolderGuard {
         time, Stream.concat(applied.changes().stream(), lags).toList(), applied.backfilling());
   }
 
+  private static Result warning(Result result, List<String> warnings) {
+    return switch (result) {
+      case Result.Done done -> new Result.Done(done.acceptedAt(), warnings);
+      case Result.LoadChanged load ->
+          new Result.LoadChanged(load.id(), load.acceptedAt(), warnings);
+      default -> result;
+    };
+  }
+
   /** The tables that were there, and may now give less. */
   private static Set<Integer> weakened(Deliberation deliberation) {
     Set<Integer> ids = new HashSet<>();
@@ -72,6 +80,7 @@ final class HolderGuard {
         case Change.PutRetention(var retention) -> ids.add(retention.tableId());
         case Change.PutLoad(var load) when load.status() == Load.Status.REVERTED ->
             ids.add(load.tableId());
+        case Change.PutGap(var gap) -> ids.add(gap.tableId());
         default -> {}
       }
     }

@@ -17,7 +17,20 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface Result {
-  record Done(@Micros long acceptedAt) implements Result {}
+  /**
+   * @param warnings the versions in use whose scores it has stopped, and why
+   */
+  record Done(
+      @Micros long acceptedAt, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings)
+      implements Result {
+    public Done {
+      warnings = warnings == null ? List.of() : warnings;
+    }
+
+    public Done(long acceptedAt) {
+      this(acceptedAt, List.of());
+    }
+  }
 
   /**
    * The plan that was carried out.
@@ -29,7 +42,19 @@ public sealed interface Result {
       implements Result {}
 
   /** The load itself is in the catalog. */
-  record LoadChanged(long id, @Micros long acceptedAt) implements Result {}
+  record LoadChanged(
+      long id,
+      @Micros long acceptedAt,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings)
+      implements Result {
+    public LoadChanged {
+      warnings = warnings == null ? List.of() : warnings;
+    }
+
+    public LoadChanged(long id, long acceptedAt) {
+      this(id, acceptedAt, List.of());
+    }
+  }
 
   record Registered(String model, int version, String digest) implements Result {}
 

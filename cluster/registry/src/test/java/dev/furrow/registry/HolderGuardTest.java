@@ -4,9 +4,10 @@ import static dev.furrow.registry.Harness.daysAgo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.tables.Gap;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.ViewId;
-import dev.furrow.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class HolderGuardTest {
@@ -80,15 +81,30 @@ class HolderGuardTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the revert's result")
-  void aRevertThatLeavesAHolderWithoutHistorySaysSoFirst() {
+  void aRevertThatLeavesAHolderWithoutHistorySaysSo() {
     define(BATCH);
     long only = load(30, 1);
     cluster.promoteNew("v@v1:n");
 
-    assertThat(cluster.submit(Harness.ADMIN, null, new Command.RevertLoad(only, null)).result())
-        .as("the revert's result")
-        .isInstanceOf(Result.Refused.class);
+    Result result = cluster.run(Harness.ADMIN, new Command.RevertLoad(only, null));
+
+    assertThat(result.toString()).contains("risk version 1 is serving", "not complete");
+  }
+
+  @Test
+  void soDoesReopeningAGap() {
+    define(STREAM);
+    cluster.promoteNew("v@v1:n");
+    int table = cluster.catalog().table("ledger").id();
+    TimeRange lost = new TimeRange(daysAgo(5), daysAgo(3));
+    cluster.internal(
+        new Command.OpenGap(table, "lost", Gap.Cause.REJECTS, lost, cluster.now(), "lost"));
+    Result accepted = cluster.run(Harness.ADMIN, new Command.AcceptGap(1, "gone for good"));
+    assertThat(accepted.toString()).doesNotContain("risk");
+
+    Result result = cluster.run(Harness.ADMIN, new Command.ReopenGap(1, "a mistake"));
+
+    assertThat(result.toString()).contains("risk version 1 is serving", "gap");
   }
 
   private void define(String feed) {
