@@ -42,7 +42,7 @@ paths:
                         leader: {type: boolean}
                         seated: {type: boolean, description: Whether it is a member of the registry.}
                         draining: {type: boolean}
-                        disk: {enum: [ample, low, full], description: 'A low disk has no room for loads, and a full one none for streams.'}
+                        disk: {enum: [ample, low, full, exhausted], description: 'A low disk has no room for loads, a full one none for streams, and an exhausted one none for decisions.'}
                         newest_level: {type: integer, description: The newest that its release knows; 0 until it has said.}
                         copies: {type: array, items: {$ref: '#/components/schemas/Copy'}}
                   shard_problems:

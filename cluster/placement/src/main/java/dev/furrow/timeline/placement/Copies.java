@@ -310,7 +310,8 @@ final class Copies {
   }
 
   private boolean isFull(String node) {
-    return catalog.findNode(node) instanceof NodeRecord known && known.disk() == DiskRoom.FULL;
+    return catalog.findNode(node) instanceof NodeRecord known
+        && !known.disk().isAtLeast(DiskRoom.LOW);
   }
 
   /** Whether the shard has a place to fill, and this node is in the wrong zone for it. */

@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
@@ -322,11 +323,17 @@ public final class ShardHost implements Shards, AutoCloseable {
         .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 
-  /** Watermarks and Furrow's own tables may use the reserve. */
+  /**
+   * Watermarks and Furrow's own tables may use the reserve, but the requests' logs not all of it.
+   */
   private boolean lacksRoom(int shard, ShardWrite write, WriteKind kind) {
-    return write.tableId() >= TableSchema.FIRST_USER_ID
+    int table = write.tableId();
+    boolean isLog = table == TableSchema.DECISIONS_ID || table == TableSchema.DISCLOSURES_ID;
+    return (isLog || table >= TableSchema.FIRST_USER_ID)
         && write.rows().size() > 0
-        && peers.catalog().lacksRoom(peers.placement(shard), kind.roomNeeded());
+        && peers
+            .catalog()
+            .lacksRoom(peers.placement(shard), isLog ? DiskRoom.FULL : kind.roomNeeded());
   }
 
   private CompletableFuture<Receipt> attempt(

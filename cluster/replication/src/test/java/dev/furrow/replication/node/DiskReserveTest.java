@@ -8,7 +8,6 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.registry.Command;
 import dev.furrow.replication.simulation.Events;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +20,6 @@ class DiskReserveTest {
    * No fuller state follows, so whatever may be written in this one can take the registry's room.
    */
   @Test
-  @KnownBug(failsWith = "decisions are refused")
   void theFullestDiskKeepsItsLastRoomForTheRegistry(@TempDir Path folder) throws IOException {
     try (HostCluster cluster = new HostCluster(folder)) {
       cluster.found(1, 1, "a");
@@ -34,6 +32,16 @@ class DiskReserveTest {
           .as("decisions are refused")
           .contains("too full");
     }
+  }
+
+  @Test
+  void decisionsHaveThreeQuartersOfTheReserve() {
+    long reserve = 1L << 30;
+    long capacity = 100 * reserve;
+    assertThat(DiskRoom.FULL.next(reserve / 4, 0, capacity)).isEqualTo(DiskRoom.FULL);
+    assertThat(DiskRoom.FULL.next(reserve / 5, 0, capacity)).isEqualTo(DiskRoom.EXHAUSTED);
+    assertThat(DiskRoom.EXHAUSTED.next(reserve / 4, 0, capacity)).isEqualTo(DiskRoom.EXHAUSTED);
+    assertThat(DiskRoom.EXHAUSTED.next(reserve, 0, capacity)).isEqualTo(DiskRoom.FULL);
   }
 
   private static String outcome(HostCluster cluster, int table) {
