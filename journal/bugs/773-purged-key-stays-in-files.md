@@ -8,8 +8,11 @@
 
 **Fix.** A purge always writes `recent-calls`. Unstored entries are sifted by a current catalog at each attempt. A reject is dropped with its mark if it is dated or stamped up to the erasure. Nodes settle again before a purge is done, and delete half-written files too. `DataPlace` names each entry of a data folder, and `RequestTraces` does not compile without a case for it.
 
-**What stays.** A record that comes after the erasure, and whose entity can't be read or which may be a new row, is still a reject.
+An old record whose entity can't be read, and which would have held the purge up, is filed without its content. Dropping it would hide another's loss.
+The first purge at level 5 looks for every erased key's decisions, since an old disk may have put them back under 0.4.0.
+
+**What stays.** A record that was written after the erasure is still a whole reject. So is an old one that is filed in the moment between a purge's survey and its entry.
 
 **Tests.** `PurgedRequestsTest` and `PurgedFilesTest` plant texts and search every file. The second also fails on an entry that `DataPlace` lacks.
 
-**Cost.** Two more writes of a small file for each purge.
+**Cost.** Two more writes of a small file for each purge, and one more purge after the upgrade. Such a reject can't be replayed, and must be sent again from its topic.

@@ -33,6 +33,11 @@ public record Purges(Purge done, List<Purge> open) {
     return open.stream().filter(Purge::hasLeftNodes).reduce(done, (_, later) -> later);
   }
 
+  /** Whether a store whose last purge had this instant may have rows that no node should. */
+  public boolean haveLeftBehind(long instant) {
+    return instant < lastToLeaveNodes().instant();
+  }
+
   public Purges begin(Purge next) {
     return next.succeeds(latest()) ? endingWith(next) : this;
   }

@@ -133,6 +133,7 @@ class PurgedFilesTest {
         client.begin(LoadRequest.load("bureau@v1", new TimeRange(now() - Times.HOUR, now())));
     pending.stage(Body.json(List.of(row("bobq7x", now() - Times.MINUTE))));
     send("{\"borrower\": \"bobq7x-key\", \"note\": \"cut sho");
+    long written = now();
     erase("bobq7x");
     nightly();
     assertThat(awaited()).contains("loads that began before it");
@@ -150,6 +151,12 @@ class PurgedFilesTest {
     CLUSTER.nodes().startMissing();
     await().atMost(PATIENCE).ignoreExceptions().until(() -> awaited().isEmpty());
     assertPurged("bobq7x");
+
+    sendStamped(written, "{\"borrower\": \"bobq7x-key\", \"note\": \"sent aga");
+    assertThat(filesWith("bobq7x")).as("files with an old record that came again").isEmpty();
+    CLUSTER.cli().run("rejects", "replay", "clicks");
+    assertThat(rejects()).isEqualTo(1);
+    CLUSTER.cli().text("rejects", "discard", "clicks", "--reason", "cut short");
   }
 
   @Test
@@ -280,13 +287,17 @@ class PurgedFilesTest {
 
   /** The last of them is rejected. */
   private static void send(String... records) {
+    sendStamped(now(), records);
+  }
+
+  private static void sendStamped(long time, String... records) {
     int before = rejects();
     try (var producer = broker.producer(Map.of())) {
       for (String record : records) {
         var _ =
             producer.send(
                 new ProducerRecord<>(
-                    "clicks", 0, now() / Times.MILLISECOND, null, record.getBytes(UTF_8)));
+                    "clicks", 0, time / Times.MILLISECOND, null, record.getBytes(UTF_8)));
       }
     }
     await().atMost(PATIENCE).until(() -> rejects() > before);

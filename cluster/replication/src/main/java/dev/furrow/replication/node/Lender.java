@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Lends this node's stores to peers and backups, and reaches the leases of other nodes. */
 final class Lender implements Leases {
@@ -62,6 +63,7 @@ final class Lender implements Leases {
     if (store == null || store.flushed().position() <= beyond) {
       throw FurrowException.unavailable(peers.self() + " has no newer store of shard " + shard);
     }
+    requirePurged(shard, store);
     // The peer will need the log from where this store ends, however long the copy takes.
     Snapshot snapshot = store.snapshot();
     return lend(shard, snapshot, snapshot.progress().position(), false);
@@ -79,10 +81,19 @@ final class Lender implements Leases {
       // A retiring copy is sent no more entries, so it would never reach that time.
       throw FurrowException.unavailable("shard " + shard + " has moved from " + peers.self());
     }
+    requirePurged(shard, folder(shard).readable());
     return folder(shard)
         .snapshotAt(time)
         .thenApplyAsync(
             snapshot -> lend(shard, snapshot, Long.MAX_VALUE, true), Thread::startVirtualThread);
+  }
+
+  /** A store from an old disk would spread rows that count as purged. It catches up unasked. */
+  private void requirePurged(int shard, @Nullable ShardStore store) {
+    if (store != null && peers.catalog().purges().haveLeftBehind(store.purgeMark().ended())) {
+      throw FurrowException.unavailable(
+          "%s has yet to make up for a purge of shard %d".formatted(peers.self(), shard));
+    }
   }
 
   private Bytes.Writer lend(int shard, Snapshot snapshot, long keepsLogAfter, boolean isWhole) {

@@ -5,6 +5,7 @@ import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
@@ -20,9 +21,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What a purge does about the {@link Quarantine}, whose rows are not kept by entity. */
@@ -72,14 +76,8 @@ public final class ErasedRejects {
           }
           int table = Quarantine.tableOf(row.entity());
           long since = Math.min(row.eventTime(), row.acceptedAt());
-          if (catalog.table(table).kafka() instanceof KafkaSettings topic
-              && topic.format() == KafkaSettings.Format.JSON) {
-            ErasedRows erased = catalog.erased(table);
-            keysIn(Reject.of(row, since, Set.of()))
-                .flatMap(
-                    key ->
-                        erased.keyTypes().stream()
-                            .map(type -> erased.keys().erasedAt(type, key, instant)))
+          if (isJson(table, catalog)) {
+            erasuresSpeltIn(Reject.of(row, since, Set.of()), catalog.erased(table), instant)
                 .filter(at -> at >= since)
                 .forEach(times::add);
           } else {
@@ -95,6 +93,46 @@ public final class ErasedRejects {
                             && catalog.erased(table).keyTypes().contains(one.entityType()))
                 .forEach(one -> times.add(one.at())));
     return times;
+  }
+
+  /**
+   * Takes the content out of those that would have held up a purge, had they come before it began.
+   */
+  static List<Reject> withoutPurged(List<Reject> rejects, int table, Catalog catalog) {
+    ErasedRows erased = catalog.erased(table);
+    Purge purge = catalog.purges().latest();
+    if (rejects.stream().allMatch(reject -> reject.time() > purge.through())) {
+      return rejects;
+    }
+    NavigableSet<Long> finished =
+        catalog.allErasures().stream()
+            .filter(one -> purge.finishes(one) && erased.keyTypes().contains(one.entityType()))
+            .map(Erasure::at)
+            .collect(Collectors.toCollection(TreeSet::new));
+    return rejects.stream()
+        .map(
+            reject -> {
+              Set<Long> later = finished.tailSet(reject.time());
+              boolean mayHaveKey =
+                  reject.marks().isEmpty()
+                      && !later.isEmpty()
+                      && (!isJson(table, catalog)
+                          || erasuresSpeltIn(reject, erased, purge.through())
+                              .anyMatch(later::contains));
+              return mayHaveKey ? reject.withheld() : reject;
+            })
+        .toList();
+  }
+
+  private static boolean isJson(int table, Catalog catalog) {
+    return catalog.table(table).kafka() instanceof KafkaSettings topic
+        && topic.format() == KafkaSettings.Format.JSON;
+  }
+
+  private static Stream<Long> erasuresSpeltIn(Reject reject, ErasedRows erased, long by) {
+    return keysIn(reject)
+        .flatMap(
+            key -> erased.keyTypes().stream().map(type -> erased.keys().erasedAt(type, key, by)));
   }
 
   private static Stream<EntityKey> keysIn(Reject reject) {

@@ -246,6 +246,25 @@ record Reject(
         time, topic, place, DISCARDED, 0, new byte[0], firstFiledAt, filedAt, Set.of());
   }
 
+  /**
+   * Only its place in the topic is left, so no replay takes it. Even a reason may quote the record.
+   */
+  Reject withheld() {
+    String why =
+        (isDeletion() ? DELETION : "")
+            + "its content is not kept, since it may have an erased key; see it in the topic";
+    return new Reject(
+        time,
+        topic,
+        discarded().provenance,
+        mayMoveRow() ? reason : why,
+        Math.max(size, 1),
+        new byte[0],
+        firstFiledAt,
+        filedAt,
+        marks);
+  }
+
   /** A truncated or recreated topic may give another record the same time and offset. */
   boolean isOfRecord(Provenance other) {
     return Provenance.BY_PARTITION.compare(provenance, other) == 0;

@@ -61,7 +61,9 @@ final class Storing implements Destination {
 
   @Override
   public CompletableFuture<?> quarantine(List<Reject> rejects, List<RejectGap.Untraced> untraced) {
-    CompletableFuture<?> stored = quarantine.store(table, rejects);
+    CompletableFuture<?> stored =
+        quarantine.store(
+            table, ErasedRejects.withoutPurged(rejects, table.id(), timeline.catalog()));
     return untraced.isEmpty()
         ? stored
         : stored.thenRunAsync(() -> untraced.forEach(rejectGap::cover), Thread::startVirtualThread);

@@ -19,6 +19,7 @@ import dev.furrow.registry.RegistryNews;
 import dev.furrow.replication.node.ShardHost;
 import dev.furrow.server.node.Addresses;
 import dev.furrow.server.scheduling.Periodic;
+import dev.furrow.store.ShardStore;
 import dev.furrow.store.compaction.Niceness;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Gauge;
@@ -189,9 +190,17 @@ public final class ContinuousBackup implements AutoCloseable {
     }
   }
 
+  /** A base of a store that has missed a purge would bring its rows back into the archive. */
+  private @Nullable ShardStore purgedStore(int shard) {
+    return shards.local(shard) instanceof ShardStore store
+            && !timeline.catalog().purges().haveLeftBehind(store.purgeMark().ended())
+        ? store
+        : null;
+  }
+
   private synchronized Shipper shipper(Archive to) {
     if (shipper == null) {
-      Bases bases = new Bases(to, cluster(), shards::local, timeline::time, uploads);
+      Bases bases = new Bases(to, cluster(), this::purgedStore, timeline::time, uploads);
       shipper = new Shipper(to, cluster(), shards::acceptedAfter, bases, archive.scratch());
     }
     return shipper;

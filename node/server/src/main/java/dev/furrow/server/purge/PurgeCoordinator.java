@@ -101,7 +101,7 @@ public final class PurgeCoordinator implements AutoCloseable {
 
   private boolean leavesWork(Purge last, long through) {
     return !Removals.unfinishedBy(last, through, timeline.catalog()).isEmpty()
-        || haveHorizonsMoved();
+        || isDueWithoutErasures();
   }
 
   /** Begins a purge of all that is erased by now, unless someone else has begun one meanwhile. */
@@ -127,7 +127,7 @@ public final class PurgeCoordinator implements AutoCloseable {
     if ((!isAtWork && ageOfOldest(one -> one.at() > latest.through()) >= GATHERS_FOR)
         || (latest.hasLeftNodes()
             && now - latest.instant() >= GATHERS_FOR
-            && haveHorizonsMoved())) {
+            && isDueWithoutErasures())) {
       var _ = beginAfter(latest);
     } else if (!latest.holds().isEmpty()
         && latest.hasLeftNodes()
@@ -140,8 +140,9 @@ public final class PurgeCoordinator implements AutoCloseable {
     }
   }
 
-  private boolean haveHorizonsMoved() {
-    return Horizons.haveMoved(timeline.catalog());
+  private boolean isDueWithoutErasures() {
+    return Horizons.haveMoved(timeline.catalog())
+        || Removals.owesLogsALook(purges().latest(), timeline.time(), timeline.catalog());
   }
 
   /** What has taken long is looked at seldom. */

@@ -7,6 +7,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.HashRange;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -41,13 +42,22 @@ final class Removals implements Removal {
   private final Purge purge;
   private final ShardStore store;
   private final List<Erasure> unfinished;
+  private final List<Erasure> inLogs;
 
   Removals(Catalog catalog, Purge purge, ShardStore store) {
     this.catalog = catalog;
     this.purge = purge;
     this.store = store;
-    unfinished =
-        unfinishedBy(catalog.purges().lastBy(store.purgeMark().ended()), purge.through(), catalog);
+    Purge last = catalog.purges().lastBy(store.purgeMark().ended());
+    unfinished = unfinishedBy(last, purge.through(), catalog);
+    inLogs = owesLogsALook(last, purge.instant(), catalog) ? catalog.allErasures() : unfinished;
+  }
+
+  /** Under release 0.4.0, an old disk may have put back the decisions of a key that was purged. */
+  static boolean owesLogsALook(Purge last, long instant, Catalog catalog) {
+    return catalog.cluster().follows(Level.V0_5, instant)
+        && !catalog.cluster().follows(Level.V0_5, last.instant())
+        && catalog.allErasures().stream().anyMatch(last::finishes);
   }
 
   /** The erasures up to a time that a purge leaves to later ones. */
@@ -62,11 +72,14 @@ final class Removals implements Removal {
   public @Nullable Rule of(int tableId) {
     return switch (tableId) {
       case TableSchema.DECISIONS_ID ->
-          ofLog(Decision.TABLE, places(_ -> true), (erased, row) -> erased.test(Decision.of(row)));
+          ofLog(
+              Decision.TABLE,
+              inLogs.stream().map(Erasure::hashes).toList(),
+              (erased, row) -> erased.test(Decision.of(row)));
       case TableSchema.DISCLOSURES_ID ->
           ofLog(
               Disclosure.TABLE,
-              hashesIn(catalog.tables()),
+              hashesIn(catalog.tables(), inLogs),
               (erased, row) -> erased.test(Disclosure.of(row)));
       case TableSchema.REJECTS_ID -> ErasedRejects.rule(store, catalog, purge);
       case TableSchema.REJECT_MARKS_ID -> this::ofRejectMarks;
@@ -89,7 +102,7 @@ final class Removals implements Removal {
         catalog.loadStates(table.id()).stream()
             .collect(Collectors.toMap(LoadState::id, load -> load));
     return new Within(
-        hashesIn(List.of(table)),
+        hashesIn(List.of(table), unfinished),
         entity -> {
           long erasedAt = erased.erasedAt(entity, purge.through());
           return erasedAt == Times.BEGINNING
@@ -150,20 +163,20 @@ final class Removals implements Removal {
   }
 
   /** A part of a composite key says nothing of the whole's hash. */
-  private List<HashRange> hashesIn(Collection<Table> tables) {
+  private static List<HashRange> hashesIn(Collection<Table> tables, List<Erasure> erasures) {
     Set<String> types = new HashSet<>();
     for (Table table : tables) {
       List<String> parts = table.schema().keyColumns();
-      if (parts.size() > 1 && !places(parts::contains).isEmpty()) {
+      if (parts.size() > 1 && !places(erasures, parts::contains).isEmpty()) {
         return List.of(HashRange.ALL);
       }
       types.addAll(parts);
     }
-    return places(types::contains);
+    return places(erasures, types::contains);
   }
 
-  private List<HashRange> places(Predicate<String> types) {
-    return unfinished.stream()
+  private static List<HashRange> places(List<Erasure> erasures, Predicate<String> types) {
+    return erasures.stream()
         .filter(one -> types.test(one.entityType()))
         .map(Erasure::hashes)
         .toList();
