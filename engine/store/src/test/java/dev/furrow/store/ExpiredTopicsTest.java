@@ -63,7 +63,11 @@ class ExpiredTopicsTest {
     try (Harness opened = new Harness(folder.resolve("expiring"))) {
       harness = opened;
       harness.tick(0);
-      whole = harness.storage.open(folder.resolve("whole"), harness.loads::of, harness.damage::add);
+      whole =
+          harness.storage.open(
+              folder.resolve("whole"),
+              Loads.withRemovals(harness.loads, Loads.NONE::erased, Loads.NONE::cutoffs),
+              harness.damage::add);
       unpurged =
           harness.storage.open(folder.resolve("unpurged"), harness.loads, harness.damage::add);
       TopicRig rig = new TopicRig(harness, random);

@@ -168,6 +168,19 @@ class RetentionTest {
 
   @Test
   @Order(4)
+  void aKeyWhoseRowsArePurgedKeepsItsType() {
+    owner.apply(
+        "sources: [{name: sales, team: cards, entity: merchant, id: id, time: at, watermark: caught_up}]");
+    client.write(
+        "sales",
+        Body.json(List.of(Map.of("merchant", ONLY_EVER_TAPPED, "id", 1, "at", daysAgo(0)))));
+
+    assertThatThrownBy(() -> client.post("/v1/history", Map.of("entity", ONLY_EVER_TAPPED)))
+        .hasMessageContaining("several entity types");
+  }
+
+  @Test
+  @Order(4)
   void aSplitAndARestoreKeepAllThat() {
     CLUSTER.cli().text("shards", "split", "--to=4");
     CLUSTER.cli().text("nightly");

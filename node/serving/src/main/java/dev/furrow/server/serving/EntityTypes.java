@@ -2,12 +2,16 @@ package dev.furrow.server.serving;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.Cutoff;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
+import dev.furrow.store.engine.Reader;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -39,7 +43,7 @@ public final class EntityTypes {
             store.history(
                 table.id(),
                 key,
-                new TimeRange(from, Times.NEVER),
+                new TimeRange(Math.max(from, cutOffBefore(catalog, table)), Times.NEVER),
                 sight,
                 _ -> {
                   types.add(of(table));
@@ -52,7 +56,31 @@ public final class EntityTypes {
     catalog.tables().stream()
         .filter(table -> store.archived().localFrom(table.id()) != Times.BEGINNING)
         .forEach(table -> look.accept(table, Times.BEGINNING));
+    for (Table table : catalog.tables()) {
+      if (cutOffBefore(catalog, table) != Times.BEGINNING
+          && !types.contains(of(table))
+          && mayKnow(store, table, key, sight)) {
+        types.add(of(table));
+      }
+    }
     return types;
+  }
+
+  /** Copies differ in which earlier rows they still have. */
+  private static long cutOffBefore(Catalog catalog, Table table) {
+    List<Cutoff> cutoffs = catalog.cutoffs(table.id());
+    return cutoffs.isEmpty() ? Times.BEGINNING : cutoffs.getLast().before();
+  }
+
+  private static boolean mayKnow(ShardStore store, Table table, EntityKey key, Sight sight) {
+    try {
+      return table.kind() == Table.Kind.SOURCE
+          ? Reader.waiting().hasEvent(store, table.id(), key, sight)
+          : Reader.waiting().hasValue(store, table.id(), key, sight);
+    } catch (FurrowException e) {
+      e.rethrowUnless(ErrorCode.GONE);
+      return true;
+    }
   }
 
   public static void requireOne(Set<String> types) {
