@@ -10,7 +10,10 @@
 
 **Not chosen.** Acknowledging only once the grace is over: with one node down, each revocation would take five minutes.
 
-**What stays.** A revoked token can see such a node's status and topology for five minutes, since operators need them in an outage.
+Status names tables and models, so only administrators get it then.
+
+**What stays.** For five minutes, a revoked administrator can see such a node's status, and any revoked token its topology, time and metrics.
+The node has the same state whether or not a token was revoked elsewhere, so it could refuse them only by refusing every operator, client and alert during an outage.
 
 **Test.** `WithdrawnAccessTest.afterFiveSecondsAloneANodeGivesOnlyItsOwnView`.
 

@@ -6,6 +6,10 @@
 
 **Cause.** `UncleanStops` keeps its only marker in the data folder.
 
-**Open.** The registry would have to record clean stops, and audit any other new process, or the removal of a dead node.
+**Fix.** The registry keeps each node's last process, and a clean stop writes its id into the folder. The next process reports what it finds there, so an empty or old folder is audited. So is the removal of a node that is down.
 
-**Test,** expected to fail. `AwkwardCallersTest.decisionsThatMayHaveGoneWithADiskAreAudited`.
+**Left.** A process that loses its disk before the registry has heard of it is audited only if the node had an earlier one.
+
+**Cost.** One entry for each start, at level 5. Emptying a folder after a clean stop is audited too.
+
+**Test.** `AwkwardCallersTest.decisionsThatMayHaveGoneWithADiskAreAudited`.

@@ -17,6 +17,7 @@ public enum DataPlace {
   LOG_PURGED("wal-purged"),
   ARCHIVE_SCRATCH("archive-scratch"),
   LOGGING_DECISIONS("logging-decisions"),
+  CLEAN_STOPS("clean-stops"),
   UNSTORED_DECISIONS("unstored-decisions"),
   UNSTORED_DISCLOSURES("unstored-disclosures"),
   RECENT_CALLS("recent-calls"),

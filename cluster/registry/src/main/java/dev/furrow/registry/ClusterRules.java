@@ -88,7 +88,8 @@ final class ClusterRules {
             before != null && before.draining(),
             before == null ? 0 : before.newestLevel(),
             before == null ? DiskRoom.AMPLE : before.disk(),
-            before == null ? 0 : before.group());
+            before == null ? 0 : before.group(),
+            before == null ? 0 : before.loggingProcess());
     if (!node.equals(before)) {
       deliberation.change(new Change.PutNode(node));
       deliberation.audit(

@@ -297,6 +297,14 @@ public sealed interface Command {
   record ReportDisk(String node, DiskRoom room) implements Internal {}
 
   /**
+   * Audits an unclean stop if the node's disk shows one, or lacks its last process's clean stop.
+   *
+   * @param stoppedCleanly the ids of the processes whose unstored decisions the disk has
+   */
+  record StartLogging(String node, long processId, boolean hasCrashed, List<Long> stoppedCleanly)
+      implements Internal {}
+
+  /**
    * Erases an entity for good. Its key never gets here; see {@link Erasure}.
    *
    * @param newestEvent below level 5, no row of the entity has a later event time

@@ -88,6 +88,7 @@ final class Rules {
       case Command.ReportLevels report -> LevelRules.report(deliberation, report);
       case Command.RaiseLevel raise -> LevelRules.raise(deliberation, raise);
       case Command.GroupNodes groups -> ClusterRules.group(deliberation, groups);
+      case Command.StartLogging start -> LoggingRules.start(deliberation, start);
       case Command.ReportDisk report -> ClusterRules.report(deliberation, report);
       case Command.DrainNode drain -> ClusterRules.drain(deliberation, drain);
       case Command.RemoveNode remove -> ClusterRules.remove(deliberation, remove);

@@ -116,9 +116,14 @@ class WithdrawnAccessTest {
     calls.forEach(
         (path, body) -> await().atMost(PATIENCE).until(() -> status(path, body, token) == 200));
 
+    Object watcher = Map.of("name", "watcher", "team", "cards", "roles", List.of("reader"));
+    String other = client.post("/v1/tokens", watcher).get("token").asString();
+    await().atMost(PATIENCE).until(() -> send(to("/v1/status", other)) == 200);
+
     whileAlone(
         () -> {
           Thread.sleep(5_100);
+          assertThat(send(to("/v1/status", other))).as("another's status").isEqualTo(503);
           calls.forEach(
               (path, body) -> assertThat(status(path, body, token)).as(path).isEqualTo(503));
           assertThat(send(to("/v1/status", token))).isEqualTo(200);

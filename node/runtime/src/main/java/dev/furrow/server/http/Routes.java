@@ -1,5 +1,6 @@
 package dev.furrow.server.http;
 
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.node.NotFoundCheck;
 import dev.furrow.timeline.Timeline;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +55,7 @@ public final class Routes {
     boolean changes;
     boolean endsWithItsCaller;
     boolean isVital;
-    boolean givesOwnView;
+    Predicate<Actor> givesOwnView = _ -> false;
     private boolean awaitsBarrier;
     int bodyLimit = DEFAULT_BODY_LIMIT;
     Function<FurrowException, Response> errors = Response::error;
@@ -91,7 +93,13 @@ public final class Routes {
     /** For a GET that gives this node's own view, or that judges the age of its answer itself. */
     public Route skipsBarrier() {
       awaitsBarrier = false;
-      givesOwnView = true;
+      givesOwnView = _ -> true;
+      return this;
+    }
+
+    /** For a view that tells more than where the nodes are. Its caller may have been revoked. */
+    public Route ifCutOffOnlyFor(Predicate<Actor> callers) {
+      givesOwnView = callers;
       return this;
     }
 

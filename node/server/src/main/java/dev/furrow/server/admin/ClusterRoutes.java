@@ -3,15 +3,18 @@ package dev.furrow.server.admin;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.NightlyRun;
+import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
 import dev.furrow.core.ShardMap;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.Transport;
 import dev.furrow.registry.Command;
+import dev.furrow.registry.LoggingRules;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
 import dev.furrow.registry.RollbackReadiness;
@@ -111,7 +114,10 @@ public final class ClusterRoutes implements RouteGroup {
     routes.get("/v1/topology", Access.ANY_TOKEN, _ -> topology()).skipsBarrier();
     // Each look asks every node on the control lane, where a flood would hold up heartbeats.
     SharedLook<Status> status = new SharedLook<>(this::status);
-    routes.get("/v1/status", Access.ANY_TOKEN, _ -> status.get()).skipsBarrier();
+    routes
+        .get("/v1/status", Access.ANY_TOKEN, _ -> status.get())
+        .skipsBarrier()
+        .ifCutOffOnlyFor(Actor::administrator);
     routes.post("/v1/nodes/{name}/drain", Access.role(Role.ADMINISTRATOR), this::drain);
     routes.post("/v1/nodes/{name}/remove", Access.role(Role.ADMINISTRATOR), this::remove);
     routes.post("/v1/time/confirm", Access.role(Role.ADMINISTRATOR), this::confirmTime);
@@ -125,6 +131,12 @@ public final class ClusterRoutes implements RouteGroup {
     if (catalog.findNode(name) != null && timeline.members().contains(name)) {
       Registry.preview(catalog, timeline.now(), request.actor(), remove).result(Result.Done.class);
       Seats.vacate(timeline, request, name);
+    }
+    if (catalog.findNode(name) instanceof NodeRecord node && !timeline.liveNodes().contains(name)) {
+      // Whatever decisions it had yet to store stay on its disk.
+      Registry.preview(catalog, timeline.now(), request.actor(), remove).result(Result.Done.class);
+      String key = "removed-%s-%d".formatted(name, node.loggingProcess());
+      Futures.await(timeline.submit(Actor.CLUSTER, key, LoggingRules.uncleanStop(name)));
     }
     return changes.submit(request, remove, Result.Done.class);
   }

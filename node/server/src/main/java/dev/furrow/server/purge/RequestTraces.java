@@ -16,7 +16,14 @@ public record RequestTraces(RequestLogs logs, Runnable saveCalls, Runnable delet
   private Runnable stepFor(DataPlace place) {
     return switch (place) {
       // These never have a key. The registry has only digests.
-      case OWNER, TIMELINE, FED_CATALOG, SECRETS, SIMULATED_CLOCK, LOG_PURGED, LOGGING_DECISIONS ->
+      case OWNER,
+          TIMELINE,
+          FED_CATALOG,
+          SECRETS,
+          SIMULATED_CLOCK,
+          LOG_PURGED,
+          LOGGING_DECISIONS,
+          CLEAN_STOPS ->
           () -> {};
       // A node is not clean until it has purged these.
       case SHARDS, LOG -> () -> {};

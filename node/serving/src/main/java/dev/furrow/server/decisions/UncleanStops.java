@@ -1,14 +1,19 @@
 package dev.furrow.server.decisions;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.DataPlace;
+import dev.furrow.core.Level;
 import dev.furrow.net.LocalNode;
 import dev.furrow.registry.Command;
+import dev.furrow.registry.LoggingRules;
 import dev.furrow.timeline.Timeline;
 import dev.furrow.timeline.wire.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -16,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells the audit log when a node has stopped with log entries that may have been only in its
- * memory. A file is in the data folder from the log's start until all that it took is safe.
+ * memory. A file is in the data folder from the log's start until all that it took is safe. Another
+ * then names the process, so the registry can tell an old or empty folder.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed report is retried.
 final class UncleanStops {
@@ -24,11 +30,17 @@ final class UncleanStops {
 
   record Running(long processId) {}
 
+  /** Since the last of which the registry has surely heard. */
+  record CleanStops(List<Long> processIds) {}
+
   private final LocalNode self;
   private final Timeline timeline;
   private final ScheduledExecutorService timer;
   private final CheckedFile<Running> file;
+  private final CheckedFile<CleanStops> cleanStops;
+  private final List<Long> stoppedCleanly;
   private volatile boolean unreported;
+  private volatile boolean isRegistered;
 
   UncleanStops(LocalNode self, Path dataFolder, Timeline timeline, ScheduledExecutorService timer) {
     this.self = self;
@@ -36,10 +48,20 @@ final class UncleanStops {
     this.timer = timer;
     file = new CheckedFile<>(DataPlace.LOGGING_DECISIONS.in(dataFolder), Running.class);
     unreported = Files.exists(file.path());
-    if (unreported) {
-      reportSoon();
-    } else {
+    cleanStops = new CheckedFile<>(DataPlace.CLEAN_STOPS.in(dataFolder), CleanStops.class);
+    stoppedCleanly = readCleanStops();
+    if (!unreported) {
       markRunning();
+    }
+    timer.execute(this::report);
+  }
+
+  private List<Long> readCleanStops() {
+    try {
+      return cleanStops.read() instanceof CleanStops stops ? stops.processIds() : List.of();
+    } catch (IOException e) {
+      LOG.warn("Can't read {}, so the last stop counts as unclean", cleanStops.path(), e);
+      return List.of();
     }
   }
 
@@ -58,18 +80,24 @@ final class UncleanStops {
   }
 
   private void report() {
-    Command note =
-        new Command.Note(
-            "unclean_stop",
-            self.name(),
-            "its last decisions before this start may be lost, unless they were durable",
-            null);
+    Catalog catalog = timeline.catalog();
+    boolean registers = catalog.created() && catalog.cluster().follows(Level.V0_5, timeline.time());
+    if (!registers && !(unreported && catalog.created())) {
+      timer.schedule(this::report, 100, TimeUnit.MILLISECONDS);
+      return;
+    }
+    long process = timeline.processId();
+    Command command =
+        registers
+            ? new Command.StartLogging(self.name(), process, unreported, stoppedCleanly)
+            : LoggingRules.uncleanStop(self.name());
     timeline
-        .submit(Actor.CLUSTER, "unclean-stop-" + timeline.processId(), note)
+        .submit(Actor.CLUSTER, registers ? null : "unclean-stop-" + process, command)
         .whenCompleteAsync(
             (_, failure) -> {
-              unreported = failure != null;
-              if (unreported) {
+              unreported = unreported && failure != null;
+              isRegistered = registers && failure == null;
+              if (!isRegistered) {
                 reportSoon();
               }
             },
@@ -79,11 +107,14 @@ final class UncleanStops {
   /** Every decision of this process is stored, or on the disk. */
   void stoppedCleanly() {
     try {
+      List<Long> processIds = new ArrayList<>(isRegistered ? List.of() : stoppedCleanly);
+      processIds.add(timeline.processId());
+      cleanStops.write(new CleanStops(processIds));
       if (!unreported) {
         Files.deleteIfExists(file.path());
       }
     } catch (IOException e) {
-      LOG.warn("Can't remove {}, so this stop will count as unclean", file.path(), e);
+      LOG.warn("Can't record this stop, so it will count as unclean", e);
     }
   }
 }

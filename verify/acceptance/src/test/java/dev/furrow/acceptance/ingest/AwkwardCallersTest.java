@@ -14,7 +14,6 @@ import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import dev.furrow.files.Folders;
 import dev.furrow.local.LocalCluster;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -173,7 +172,6 @@ class AwkwardCallersTest {
 
   @Test
   @Order(Integer.MAX_VALUE)
-  @KnownBug(failsWith = "the audit log after a lost disk")
   void decisionsThatMayHaveGoneWithADiskAreAudited() {
     LocalCluster nodes = CLUSTER.nodes();
     Request score =
