@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface Result {
   /**
+   * The command has taken effect.
+   *
    * @param warnings the versions in use whose scores it has stopped, and why
    */
   record Done(

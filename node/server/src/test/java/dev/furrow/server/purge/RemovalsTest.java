@@ -49,7 +49,8 @@ class RemovalsTest {
       assertThat(purgeLooksForDecisions(store)).isFalse();
 
       level = Level.V0_5;
-      submit(new Command.Tick(List.of()));
+      submit(new Command.ReportLevels(Map.of("n1", level.number())));
+      submit(new Command.RaiseLevel(level.number()));
 
       assertThat(purgeLooksForDecisions(store)).as("after the upgrade").isTrue();
       assertThat(purgeLooksForDecisions(store)).isFalse();
