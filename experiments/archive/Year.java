@@ -118,7 +118,7 @@ public class Year {
 
   /** The first key has hardly a row, but a text of its own, for which the whole table is searched. */
   void timePurges() {
-    LocalNeeds needs = new LocalNeeds(catalog, List.of());
+    LocalNeeds needs = new LocalNeeds(catalog, List.of(), Long.MAX_VALUE);
     for (int borrower = 0; borrower < 5; borrower++) {
       EntityKey key = borrower == 0 ? EntityKey.of("nobody") : data.key(borrower);
       Removal.Rule rule = new Removal.Rule() {
@@ -192,7 +192,7 @@ public class Year {
     while (!storage.isIdle()) {
       Thread.sleep(2);
     }
-    LocalNeeds needs = new LocalNeeds(catalog, List.of());
+    LocalNeeds needs = new LocalNeeds(catalog, List.of(), Long.MAX_VALUE);
     store.archived().fetch(table -> needs.of(table, closedAt), () -> {});
     store.archived().shed(table -> needs.of(table, closedAt), this::secure);
   }

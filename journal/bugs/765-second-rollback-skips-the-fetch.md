@@ -6,8 +6,10 @@
 
 **Fix.** It asks the nodes, for half a second at most, and waits if the target lacks more than the holder. A monitor's rollback does the same.
 
-**Left.** A rollback by more than one step, to a version that reads archived history, still gets 503 until that is fetched. Keeping every former holder's history on the nodes would undo the archive.
+**A rollback by several steps** got 503 until its history was fetched, since nodes kept only that of the version one step back. They now keep that of every holder of the last eight weeks.
 
-**Test.** `ArchiveTest.whileItIsSilentOnlyOldReadsAndFarRollbacksAreRefused`.
+**Left.** An older version still waits, while the holder serves. Keeping every holder for ever would undo the archive: one aggregate without a window keeps its whole source. Moving first and reading through the cache would leave callers without scores whenever the archive is slow.
 
-**Cost.** With an archive, a frozen node adds half a second to a rollback.
+**Test.** `ArchiveTest.whileItIsSilentOnlyOldReadsAndFarRollbacksAreRefused`, and `aRollbackFurtherBackFindsItsWindowsOnTheNodesWhereTheyStayForWeeks`.
+
+**Cost.** With an archive, a frozen node adds half a second to a rollback. A stopped view's windows take disk for up to eight weeks longer.

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What nodes keep of each table on their own disks: all that a read of the present needs, for every
- * computing view, and for every model that is serving or one rollback away. That still holds once
- * the table's newest load is reverted.
+ * computing view, and for every model that is serving or {@linkplain Alias#keptReadyAt kept ready}.
+ * That still holds once the table's newest load is reverted.
  */
 public final class LocalNeeds {
   private static final long DAY = 4 * Rounds.LENGTH;
@@ -45,7 +45,7 @@ public final class LocalNeeds {
   /**
    * @param coming the features of versions that are about to be given an alias
    */
-  public LocalNeeds(Catalog catalog, Collection<List<FeatureRef>> coming) {
+  public LocalNeeds(Catalog catalog, Collection<List<FeatureRef>> coming, long now) {
     this(catalog);
     coming.forEach(this::add);
     for (View view : catalog.views()) {
@@ -57,7 +57,7 @@ public final class LocalNeeds {
     }
     for (Model model : catalog.models()) {
       for (Alias alias : model.aliases().values()) {
-        alias.inService().forEach(version -> add(model.version(version).spec().refs()));
+        alias.keptReadyAt(now).forEach(version -> add(model.version(version).spec().refs()));
       }
     }
   }

@@ -153,7 +153,7 @@ class LocalNeedsTest {
   }
 
   private void tend() {
-    LocalNeeds needs = new LocalNeeds(shard.catalog(), coming);
+    LocalNeeds needs = new LocalNeeds(shard.catalog(), coming, shard.now());
     shard.store.archived().fetch(table -> needs.of(table, shard.now()), () -> {});
     shard
         .store

@@ -190,7 +190,7 @@ class ArchiveTest {
 
   @Test
   @Order(5)
-  void aRollbackFurtherBackFindsItsWindowsOnTheNodes() {
+  void aRollbackFurtherBackFindsItsWindowsOnTheNodesWhereTheyStayForWeeks() {
     await()
         .atMost(PATIENCE)
         .until(() -> tended("furrow_archive_lacking_bytes").allMatch(bytes -> bytes == 0));
@@ -201,6 +201,25 @@ class ArchiveTest {
         JsonNode answer = score(url, Map.of("entity", ACTIVE)).orThrow().json();
         assertThat(answer.at("/features/tapped").asInt()).isBetween(8 * 3, 11 * 3);
       }
+    } finally {
+      S3.resume();
+    }
+
+    for (int bias : List.of(-1, -2)) {
+      owner.promote(
+          "risk",
+          "features: [{name: tapped, ref: 'recent@v1:spent'}]\nmodel: {kind: linear, weights: [1], missing: 0, bias: %d}"
+              .formatted(bias));
+    }
+    for (int step = 0; step < 3; step++) {
+      pass(5 * Times.DAY);
+      write(false);
+    }
+    awaitArchivedByEveryNode();
+    S3.pause();
+    try {
+      post(urls().getFirst(), "/v1/models/risk/rollback", Map.of("to", 1)).orThrow();
+      urls().forEach(url -> score(url, Map.of("entity", BUSY)).orThrow());
     } finally {
       S3.resume();
     }

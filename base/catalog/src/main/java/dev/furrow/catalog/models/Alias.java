@@ -22,6 +22,9 @@ public final class Alias {
   /** In place of a version, when none holds the alias. */
   public static final int NONE = 0;
 
+  /** For this long a former holder's history stays on the nodes, so that it can return at once. */
+  private static final long KEPT_READY = 56 * Times.DAY;
+
   static final Alias UNSET = new Alias(List.of());
 
   private final List<AliasMove> moves;
@@ -99,6 +102,16 @@ public final class Alias {
   /** The serving versions, and the one that a rollback of the holder would bring back. */
   public Stream<Integer> inService() {
     return Stream.concat(serving().stream(), rollbackTargets().stream().limit(1));
+  }
+
+  /** Those, and every other that has held the alias in the {@link #KEPT_READY} before a time. */
+  public Stream<Integer> keptReadyAt(long time) {
+    Stream<Integer> lately =
+        turns.reversed().stream()
+            .takeWhile(move -> move.acceptedAt() >= time - KEPT_READY)
+            .map(AliasMove::previous)
+            .filter(held -> held != NONE);
+    return Stream.concat(inService(), lately).distinct();
   }
 
   /** Every version that has held it, the most recent first. */

@@ -30,7 +30,7 @@ public record ArchiveStatus(
     if (!(catalog.archive() instanceof ArchiveSettings settings)) {
       return null;
     }
-    LocalNeeds needs = new LocalNeeds(catalog, List.of());
+    LocalNeeds needs = new LocalNeeds(catalog, List.of(), time);
     int copies = catalog.cluster().copies();
     return new ArchiveStatus(
         settings.url(),

@@ -71,7 +71,7 @@ public final class FetchFirst {
   }
 
   private boolean isKeptReady(Model model, Alias alias, int version) {
-    if (alias.inService().noneMatch(kept -> kept == version)) {
+    if (alias.keptReadyAt(timeline.time()).noneMatch(kept -> kept == version)) {
       return false;
     }
     long lacking = lackingOnNodes(model, version, ROLLBACK_TIMEOUT);

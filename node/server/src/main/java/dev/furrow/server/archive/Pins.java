@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FeatureRef;
+import dev.furrow.core.Times;
 import dev.furrow.features.LocalNeeds;
 import dev.furrow.store.LocalNeed;
 import dev.furrow.store.ShardStore;
@@ -22,9 +23,11 @@ final class Pins {
   /** From the last attempt at the move. Fetching may take hours. */
   private static final Duration AWAITS_A_MOVE = Duration.ofDays(1);
 
-  private record Derived(Catalog catalog, Set<List<FeatureRef>> coming, LocalNeeds needs) {}
+  private record Derived(
+      Catalog catalog, Set<List<FeatureRef>> coming, long day, LocalNeeds needs) {}
 
   private final Supplier<Catalog> catalogs;
+  private final LongSupplier time;
 
   /** With the shards whose copies have fetched what the features read. */
   private final Cache<List<FeatureRef>, Set<Integer>> coming;
@@ -39,6 +42,7 @@ final class Pins {
             .maximumSize(256)
             .build();
     this.catalogs = catalogs;
+    this.time = time;
   }
 
   /**
@@ -70,9 +74,13 @@ final class Pins {
   private synchronized LocalNeeds current() {
     Catalog catalog = catalogs.get();
     Set<List<FeatureRef>> expected = Set.copyOf(coming.asMap().keySet());
-    if (derived == null || derived.catalog != catalog || !derived.coming.equals(expected)) {
+    long day = time.getAsLong() / Times.DAY * Times.DAY;
+    if (derived == null
+        || derived.day != day
+        || derived.catalog != catalog
+        || !derived.coming.equals(expected)) {
 
-      derived = new Derived(catalog, expected, new LocalNeeds(catalog, expected));
+      derived = new Derived(catalog, expected, day, new LocalNeeds(catalog, expected, day));
     }
     return derived.needs;
   }
