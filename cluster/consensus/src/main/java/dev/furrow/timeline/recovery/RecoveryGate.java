@@ -136,6 +136,11 @@ public final class RecoveryGate {
     open = awaited().isEmpty() && !isOutrun() && silentWitnesses.isEmpty();
   }
 
+  /** Does without the silent voters, since this disk is known to have kept all its promises. */
+  public synchronized void openOnProofOfDisk() {
+    open |= !isOutrun() && !lacksMajority();
+  }
+
   /** Waits for every voter again. */
   public synchronized void forgetAnswers() {
     answers.clear();

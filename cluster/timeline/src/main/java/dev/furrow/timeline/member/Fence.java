@@ -36,6 +36,9 @@ final class Fence {
   /** When each voter last showed that it takes another process for this member. */
   private final Map<Voter, Long> disownedAt = new ConcurrentHashMap<>();
 
+  private final Map<Voter, Farewell> farewells = new ConcurrentHashMap<>();
+  private volatile boolean sealed;
+
   Fence(Surroundings node) {
     this.node = node;
   }
@@ -53,8 +56,33 @@ final class Fence {
     } else if (highest.process() != process && bid != 0) {
       return highest.amount();
     }
-    processes.put(voter, process);
+    Long before = processes.put(voter, process);
+    farewells.computeIfPresent(
+        voter,
+        (_, left) ->
+            before != null && (before == process || before == left.process()) ? left : null);
     return null;
+  }
+
+  /** Keeps it, unless a later process has started as that voter. */
+  synchronized void hear(Farewell farewell) {
+    if (processes.getOrDefault(farewell.voter(), UNKNOWN) == farewell.process()) {
+      farewells.put(farewell.voter(), farewell);
+    }
+  }
+
+  /** That of the process just before this one, if it left any. */
+  synchronized @Nullable Farewell farewellFor(Voter voter, long process) {
+    return processes.getOrDefault(voter, UNKNOWN) == process ? farewells.get(voter) : null;
+  }
+
+  /** No message or reply leaves from now on, so the member promises nothing more. */
+  void seal() {
+    sealed = true;
+  }
+
+  private static FurrowException stopping() {
+    return FurrowException.unavailable("this member is stopping");
   }
 
   /** Sends whichever process speaks for the voter back to its gate. */
@@ -65,6 +93,7 @@ final class Fence {
   /** Nobody asks a node that has no vote, so what it knew as an earlier voter is out of date. */
   void forgetAll() {
     processes.clear();
+    farewells.clear();
     disownedAt.clear();
   }
 
@@ -75,6 +104,9 @@ final class Fence {
 
   /** The message is followed by who sends it, whom it is for, and its length. */
   CompletableFuture<byte[]> call(Voter self, Voter to, byte[] message) {
+    if (sealed) {
+      return CompletableFuture.failedFuture(stopping());
+    }
     Bytes.Writer out = new Bytes.Writer(message.length + 128).raw(message, 0, message.length);
     out.string(self.toString()).string(node.local().address().toString()).int64(node.process());
     out.string(to.toString()).int64(processes.getOrDefault(to, UNKNOWN)).int32(message.length);
@@ -117,6 +149,9 @@ final class Fence {
     }
     requireBound(from, process);
     byte[] reply = member.apply(Arrays.copyOf(envelope, length));
+    if (sealed) {
+      throw stopping();
+    }
     // A successor that asked meanwhile was not told of what this message did.
     requireBound(from, process);
     return new Bytes.Writer(reply.length + 16).int64(node.process()).sized(reply).toArray();

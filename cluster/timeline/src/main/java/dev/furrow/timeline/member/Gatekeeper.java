@@ -95,6 +95,7 @@ record Gatekeeper(
       // These voters may have been replaced or outrun long ago, which any node may know.
       reports.putAll(inquiries.ask(everyNode(), running.group().self()));
     }
+    Farewell farewell = inquiries.takeFarewell();
     if (inquiries.bid() != bid) {
       gate.forgetAnswers();
       return;
@@ -111,6 +112,9 @@ record Gatekeeper(
     // Other nodes' logs set no floor: a newcomer's may be longest, though nobody may vote for it.
     DiskReport.membershipIn(reports.values(), history).ifPresent(gate::hearOf);
     gate.hear(DiskReport.answersOf(awaited, reports, history));
+    if (down && !aboutToOpen && farewell != null && farewell.isKeptBy(standing)) {
+      gate.openOnProofOfDisk();
+    }
   }
 
   /** They would be serving by now, unless this member has the longest log. */

@@ -3,6 +3,7 @@ package dev.furrow.timeline.member;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.net.NodeAddress;
@@ -40,14 +41,21 @@ final class Inquiries {
    * @param addresses of those who are being asked, since several may have moved at once, and of the
    *     members that the report names
    * @param rivalBid another process's, if the asker's was too low
+   * @param farewell of the asker's predecessor
    */
-  record Answer(DiskReport report, Map<String, NodeAddress> addresses, @Nullable Long rivalBid) {}
+  record Answer(
+      DiskReport report,
+      Map<String, NodeAddress> addresses,
+      @Nullable Long rivalBid,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Farewell farewell) {}
 
   private final Surroundings node;
   private final Fence fence;
 
   /** Any amount is safe. This one nearly always beats the node's earlier process at once. */
   private long bid = Times.wallClock();
+
+  private @Nullable Farewell farewell;
 
   Inquiries(Surroundings node, Fence fence) {
     this.node = node;
@@ -57,6 +65,13 @@ final class Inquiries {
   /** It rises when a rival has bid more, which voids all earlier answers at the gate. */
   long bid() {
     return bid;
+  }
+
+  /** The one that came with the answers since the last call. */
+  @Nullable Farewell takeFarewell() {
+    Farewell found = farewell;
+    farewell = null;
+    return found;
   }
 
   /** Waits for the answers, and leaves out the nodes that give none. */
@@ -72,6 +87,7 @@ final class Inquiries {
           if (bytes.length > 0) {
             Answer answer = read(bytes);
             reports.put(name, answer.report());
+            farewell = answer.farewell() != null ? answer.farewell() : farewell;
             if (answer.rivalBid() instanceof Long rival) {
               bid = Math.max(bid, rival + 1);
             }
@@ -133,6 +149,10 @@ final class Inquiries {
     }
     Map<String, NodeAddress> addresses = new HashMap<>(node.peers().known());
     addresses.keySet().retainAll(wanted);
-    return new Answer(report, addresses, rivalBid);
+    Farewell left =
+        question.atGate() instanceof Voter voter
+            ? fence.farewellFor(voter, question.process())
+            : null;
+    return new Answer(report, addresses, rivalBid, left);
   }
 }

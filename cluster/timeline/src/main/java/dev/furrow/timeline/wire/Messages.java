@@ -17,6 +17,9 @@ public final class Messages {
   /** From a member that waits for a witness: which voter are you, if you are past your gate? */
   public static final MessageType PAST_GATE = new MessageType(16, CONTROL);
 
+  /** From a member that stops as planned: this is all that I have promised. */
+  public static final MessageType FAREWELL = new MessageType(19, CONTROL);
+
   /** From the leader: become a member. */
   public static final MessageType ENLIST = new MessageType(3, CONTROL);
 
