@@ -200,7 +200,20 @@ public final class ArchiveRestore {
                 identityFolder.resolve(Backup.CATALOG), out -> out.write(catalog.encode())),
             Backup.File.write(identityFolder.resolve(Backup.ANSWERS), out -> out.write(answers)),
             shards.stream().map(shard -> new Backup.Shard(shard.position(), List.of())).toList());
-    RestorePoint.of(wish, backup, doubt).write(identityFolder);
+    RestorePoint.of(wish, backup, whole ? doubt : doubtWithLostHistory()).write(identityFolder);
+  }
+
+  /** A lost old run fails only the reads that need it, so it need not stop the whole restore. */
+  private @Nullable String doubtWithLostHistory() {
+    try {
+      requireFiles(filesOf(shards, Base.Contents::archived));
+      return doubt;
+    } catch (LostObjectException e) {
+      String loss =
+          "the archive has lost old history, such as %s, whose reads will get 503 (`furrow archive scrub` names it all)"
+              .formatted(e.what);
+      return doubt == null ? loss : doubt + ", and " + loss;
+    }
   }
 
   private void holdFiles(Archive archive, boolean whole) {

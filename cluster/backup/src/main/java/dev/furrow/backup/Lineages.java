@@ -75,6 +75,14 @@ final class Lineages {
     }
   }
 
+  /** The last that a cluster recorded before a time. Null if that is pruned or lost. */
+  @Nullable Catalog catalogBefore(String cluster, long time) {
+    return of(cluster) instanceof Lineage lineage
+            && unlessLost(() -> lineage.newestBy(time - 1)) instanceof Lineage.Newest found
+        ? found.catalog()
+        : null;
+  }
+
   /** Its id, its instants, and the cluster and instant that it forked from. */
   String describe(String cluster) {
     String instants =

@@ -7,6 +7,7 @@ import dev.furrow.core.Json;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.registry.RegistryNews;
+import dev.furrow.replication.AcceptedLog;
 import dev.furrow.store.Rounds;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +75,18 @@ public final class PointWriter {
   /** The same as of the point before, since only a later point shows that one is lost. */
   public long promised() {
     return promised;
+  }
+
+  /** Null unless the last step has left a point in the archive. For the thread that steps. */
+  public @Nullable Shipped shipped() {
+    if (!writing || last == null) {
+      return null;
+    }
+    return new Shipped(
+        last.time(),
+        last.tracks().stream()
+            .filter(track -> track.position() != AcceptedLog.NO_POSITION)
+            .collect(Collectors.toMap(Track::shard, Track::position)));
   }
 
   /** What went wrong in the last step. */
@@ -198,9 +212,13 @@ public final class PointWriter {
     return news.rulings() != null && isOfSameHistory(news);
   }
 
-  /** After a recovery, the last point may have cuts and rulings that the registry has lost. */
+  /**
+   * After a recovery, or on old machines, the last point may have cuts and rulings that the
+   * registry has lost.
+   */
   private boolean isOfSameHistory(RegistryNews news) {
     return last instanceof Point point
+        && news.followsOn()
         && news.catalog().cluster().lost().stream().allMatch(lost -> lost.to() <= point.time());
   }
 

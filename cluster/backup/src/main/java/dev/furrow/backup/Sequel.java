@@ -2,6 +2,7 @@ package dev.furrow.backup;
 
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
@@ -73,7 +74,8 @@ record Sequel(Catalog catalog, @Nullable String doubt) {
     LastingChanges lasting = new LastingChanges(restored, time, own, served);
     requireAnswers(lasting, relatives, all);
     List<String> redefined =
-        Stream.concat(Stream.of(own), served.stream())
+        Stream.of(List.of(own), served, betweenEdits(restored, time, own, all))
+            .flatMap(List::stream)
             .flatMap(later -> redefined(restored, later))
             .distinct()
             .toList();
@@ -81,6 +83,26 @@ record Sequel(Catalog catalog, @Nullable String doubt) {
       doubts.add("the tables %s were defined otherwise later".formatted(redefined));
     }
     return new Sequel(lasting.applied(), doubts.isEmpty() ? null : String.join(", and ", doubts));
+  }
+
+  /** A topic keeps the records of a definition that was changed back since. */
+  private static List<Catalog> betweenEdits(
+      Catalog restored, long time, Catalog own, Lineages all) {
+    return restored.tables().stream()
+        .filter(table -> table.kafka() != null)
+        .flatMap(
+            table ->
+                own.audit().stream()
+                    .filter(
+                        entry ->
+                            entry.time() > time
+                                && entry.action().equals("apply")
+                                && entry.subject().equals(table.name()))
+                    .skip(1))
+        .map(AuditEntry::time)
+        .distinct()
+        .flatMap(edit -> Stream.ofNullable(all.catalogBefore(own.cluster().id(), edit)))
+        .toList();
   }
 
   private static String lostRecordOf(String cluster) {

@@ -7,8 +7,11 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.access.Token;
+import dev.furrow.catalog.parse.DefinitionParser;
+import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.RestoreOptions;
@@ -19,11 +22,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +100,63 @@ class FamilyTreeTest {
     assertThat(questions).isPositive();
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noOneObjectsLossOrTruncationInATreeHidesAWithdrawal(long seed) throws IOException {
+    random.setSeed(seed);
+    found();
+    while (family.size() < 4) {
+      restore(anyCluster());
+    }
+    RecordedCluster chosen = anyCluster();
+    chosen.write(0, LoadState.STREAMED);
+    long at = record(chosen);
+    List<String> drills = new ArrayList<>();
+    List<String> served = new ArrayList<>();
+    Set<String> expected = new TreeSet<>();
+    for (RecordedCluster each : family) {
+      // A new chapter, then an erasure and a revocation, and a point that vouches for theirs.
+      writers.remove(each.id);
+      withdraw(each, 2 * family.indexOf(each));
+      withdraw(each, 2 * family.indexOf(each) + 1);
+      record(each);
+      boolean counts = each.equals(chosen) || random.nextBoolean();
+      if (counts) {
+        expected.addAll(withdrawnIn(each.catalog()));
+      }
+      if (!each.equals(chosen)) {
+        (counts ? served : drills).add(each.id);
+      }
+    }
+
+    var sound = new TreeMap<>(objects.objects);
+    Set<String> kinds = new TreeSet<>();
+    int whole = 0;
+    for (var object : sound.entrySet()) {
+      kinds.add(object.getKey().replace("backup/", "").split("/", 2)[0]);
+      for (int length : new int[] {-1, 0, object.getValue().length / 2}) {
+        objects.objects.compute(
+            object.getKey(), (_, bytes) -> length < 0 ? null : Arrays.copyOf(bytes, length));
+        try {
+          Path identity = prepare(chosen, at, drills, served);
+          assertThat(RestorePoint.read(identity).backup().time()).isEqualTo(at);
+          assertThat(withdrawnIn(catalogIn(identity))).as(object.getKey()).isSubsetOf(expected);
+          if (RestorePoint.read(identity).doubt() == null) {
+            assertThat(withdrawnIn(catalogIn(identity))).as(object.getKey()).isEqualTo(expected);
+            whole++;
+          }
+        } catch (FurrowException e) {
+          assertThat(e).as(object.getKey()).hasMessageContaining("has lost");
+        }
+        objects.objects.clear();
+        objects.objects.putAll(sound);
+      }
+    }
+    assertThat(kinds)
+        .contains("bases", "chapters", "files", "holds", "logs", "points", "registry", "roots");
+    assertThat(whole).isPositive();
+  }
+
   @Test
   void noDrillPassesForTheOriginal() throws IOException {
     RecordedCluster original = found();
@@ -144,6 +206,29 @@ class FamilyTreeTest {
 
     assertThat(restored.erased(restored.tables().getFirst().id()).isGone(EntityKey.of(0), at))
         .isTrue();
+  }
+
+  @Test
+  void aDefinitionThatWasChangedAndChangedBackLeavesARestoreToBeConfirmed() throws IOException {
+    RecordedCluster original = found();
+    long at = readTopicIn("UTC", original);
+    readTopicIn("Asia/Tokyo", original);
+    readTopicIn("UTC", original);
+
+    assertThat(RestorePoint.read(prepare(original, at, List.of(), List.of())).doubt())
+        .contains("[taps]");
+  }
+
+  private long readTopicIn(String zone, RecordedCluster cluster) {
+    String yaml =
+        """
+        sources: [{name: taps, team: cards, entity: borrower, id: id, time: at, time_zone: %s,
+                   watermark: caught_up, fields: {n: long}, kafka: {brokers: "localhost:1", topic: taps}}]"""
+            .formatted(zone);
+    cluster.commit(
+        new Command.Apply(
+            DefinitionParser.parse(List.of(new SourceFile("taps.yaml", yaml))), null));
+    return record(cluster);
   }
 
   @Test

@@ -20,6 +20,7 @@ import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.RestorePoint;
@@ -89,6 +90,7 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
   private final List<List<Logged>> logs = new ArrayList<>();
   private final int[] trimmed;
   private final Map<String, Shipper> shippers = new HashMap<>();
+  private TimeRange missed = new TimeRange(0, 0);
   private long rulingsKeptAfter;
   private long now;
 
@@ -264,11 +266,18 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
             new AcceptedLog(true, entries, new Progress(position + entries.size(), known))));
   }
 
+  /** As when every machine is put back, and starts at a later time. */
+  void resumeAt(long time) {
+    missed = new TimeRange(now + 1, time + 1);
+    pass(time + 1 - now);
+  }
+
   @Override
   public RegistryNews newsAfter(long time, boolean withSnapshot) {
     List<byte[]> later =
         time < rulingsKeptAfter ? null : List.copyOf(rulings.tailMap(time, false).values());
-    return new RegistryNews(now, catalog(), later, withSnapshot ? registry.freeze() : null);
+    return new RegistryNews(
+        now, catalog(), !missed.contains(time), later, withSnapshot ? registry.freeze() : null);
   }
 
   @Override

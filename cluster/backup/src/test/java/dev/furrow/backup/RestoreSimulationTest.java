@@ -450,6 +450,56 @@ class RestoreSimulationTest {
   }
 
   @Test
+  void theConfirmationOfARecoveryWithdrawsAgainWhatTheArchiveHas() throws IOException {
+    found(23);
+    var hire = new Command.CreateToken("leaver", "cards", List.of(Role.READER), "1".repeat(64));
+    cluster.commit(hire);
+    cluster.commit(new Command.RevokeToken("leaver", null));
+    cluster.commit(
+        Command.Erase.of(cluster.catalog().cluster(), "borrower", EntityKey.of(1), "a letter", 0));
+    cluster.define(null, Map.of("events", List.of("risk")), null);
+    settle();
+    long burnedAt = putBack(23);
+    cluster.commit(hire);
+    long known = cluster.time();
+    cluster.resumeAt(burnedAt);
+    cluster.commit(new Command.RecoverRegistry(known, "two disks burned"));
+    settle();
+
+    cluster.commit(
+        new Command.ConfirmRestore("done", LostWithdrawals.of(cluster.catalog(), cluster.objects)));
+
+    assertThat(cluster.catalog().findToken("leaver").active()).isFalse();
+    assertThat(cluster.catalog().allErasures()).singleElement().matches(one -> one.at() > burnedAt);
+    assertThat(cluster.catalog().readers().teams()).containsEntry("events", List.of("risk"));
+  }
+
+  @Test
+  void noPointJoinsTheLogOfMachinesThatWerePutBackToTheOneBefore() throws IOException {
+    found(24);
+    play(12);
+    settle();
+    long stoppedAt = putBack(24);
+    cluster.resumeAt(stoppedAt);
+    window = Duration.ofDays(14);
+    cluster.write(0, LoadState.STREAMED);
+    settle();
+
+    assertRestores(leader.through());
+  }
+
+  /** Goes on from the founding, which the same seed repeats. Returns how far it had come. */
+  private long putBack(long seed) throws IOException {
+    try (RecordedCluster later = cluster) {
+      cluster =
+          new RecordedCluster(
+              later.id, SHARDS, START, folder.resolve("older"), new Random(seed), later.objects);
+      leader = cluster.newWriter();
+      return later.time();
+    }
+  }
+
+  @Test
   void aFullScrubReadsAnArchivedRunThatOnlyABaseStillNames() throws IOException {
     found(22);
     cluster.write(0, LoadState.STREAMED);
@@ -467,6 +517,9 @@ class RestoreSimulationTest {
     spoil(cluster.objects.keys("files/" + replaced.sha256() + "/").getFirst(), "flipped");
 
     assertThat(scrubFully(new PointScrub(leader, cluster.id))).containsExactly(replaced.sha256());
+
+    spoil(cluster.objects.keys("files/" + replaced.sha256() + "/").getFirst(), "lost");
+    assertThat(RestorePoint.read(prepare(null)).doubt()).contains(replaced.sha256());
   }
 
   private void spoil(String key, String how) {

@@ -117,8 +117,23 @@ public sealed interface Command {
       @Nullable String nothingLost)
       implements Internal {}
 
-  /** Says that what followed each restored backup has been repeated or given up. */
-  record ConfirmRestore(String reason) implements Command {}
+  /**
+   * Says that what followed each restored backup has been repeated or given up.
+   *
+   * @param withdrawn the {@link LastingChanges} that a recovery lost and the archive has
+   */
+  record ConfirmRestore(
+      String reason, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Change> withdrawn)
+      implements Command {
+    public ConfirmRestore(String reason) {
+      this(reason, null);
+    }
+
+    @Override
+    public Object request() {
+      return new ConfirmRestore(reason);
+    }
+  }
 
   /**
    * Records that the registry carries on from one member's disk, whose log ended at {@code after}.

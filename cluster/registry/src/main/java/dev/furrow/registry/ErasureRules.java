@@ -40,6 +40,11 @@ public final class ErasureRules {
       // It is not repeated, in case the caller has swapped the type and the key.
       throw FurrowException.notFound("there is no such entity type; there are " + types);
     }
+    add(deliberation, command);
+    return deliberation.done();
+  }
+
+  static void add(Deliberation deliberation, Command.Erase command) {
     deliberation.change(
         new Change.AddErasure(
             new Erasure(
@@ -49,7 +54,6 @@ public final class ErasureRules {
                 deliberation.time,
                 lastDated(deliberation, command) - deliberation.time)));
     deliberation.audit(ACTION, SUBJECT, command.entityType(), command.reason());
-    return deliberation.done();
   }
 
   /** A row may come until the very instant, so only a later {@link #bound} can say less. */

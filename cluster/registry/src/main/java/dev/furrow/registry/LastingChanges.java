@@ -33,14 +33,20 @@ import java.util.stream.Stream;
 public record LastingChanges(Catalog restored, long time, Catalog own, List<Catalog> served) {
   /** The restored catalog, with the changes that no restore undoes. */
   public Catalog applied() {
-    Catalog amended = restored.with(erasures()).with(signOn());
+    return restored.with(changes());
+  }
+
+  public List<Change> changes() {
+    List<Change> all = new ArrayList<>(erasures());
+    all.addAll(signOn());
     for (Catalog later : Stream.concat(Stream.of(own), served.stream()).toList()) {
-      amended = amended.with(revocations(amended, later));
+      Catalog amended = restored.with(all);
+      all.addAll(revocations(amended, later));
       if (hasNewReaders(later)) {
-        amended = amended.with(restrictions(amended, later));
+        all.addAll(restrictions(amended, later));
       }
     }
-    return amended;
+    return all;
   }
 
   /** In words, what would differ if one more cluster had served. */

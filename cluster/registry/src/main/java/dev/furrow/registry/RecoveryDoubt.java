@@ -4,17 +4,42 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Restores;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Token;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import java.util.Comparator;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A last disk can no more show what followed it than a backup can, so it is confirmed likewise. */
 final class RecoveryDoubt {
-  private static final Pattern NAMED = Pattern.compile("\\btoken: *([\\w@.-]*\\w)");
+  private static final Pattern NAMED =
+      Pattern.compile("\\b(?i:token) *[:=] *[\"'`]?([\\w@.-]*\\w)");
 
   private RecoveryDoubt() {}
+
+  /** Each counts from now, since the instants after the recovery were answered without it. */
+  static void withdrawAgain(Deliberation deliberation, List<Change> withdrawn) {
+    String reason = "the archive has it from before the recovery";
+    for (Change change : withdrawn) {
+      switch (change) {
+        case Change.AddErasure(var lost) ->
+            ErasureRules.add(
+                deliberation,
+                new Command.Erase(lost.entityType(), lost.place(), lost.digest(), reason, 0));
+        case Change.AddAudit(var entry) when entry.action().equals(ErasureRules.ACTION) -> {}
+        case Change.AddAudit(var entry) ->
+            deliberation.audit(entry.action(), entry.subject(), "", reason);
+        default -> deliberation.change(change);
+      }
+    }
+    if (deliberation.soFar().tokens().stream()
+        .noneMatch(token -> token.active() && !token.expires() && token.actor().administrator())) {
+      throw FurrowException.refused(
+          "the archive says that the last administrator's token was revoked; create another first, which does not expire");
+    }
+  }
 
   static void record(Deliberation deliberation, Command.RecoverRegistry command) {
     if (!deliberation.since(Level.V0_5)) {

@@ -116,6 +116,9 @@ final class RestoreRules {
     }
     Restores restores = deliberation.catalog.restores();
     if (restores.unconfirmedAt(deliberation.time) != null) {
+      if (command.withdrawn() instanceof List<Change> withdrawn) {
+        RecoveryDoubt.withdrawAgain(deliberation, withdrawn);
+      }
       deliberation.change(new Change.PutRestores(restores.allConfirmed(deliberation.time)));
     }
     for (Restores.Restore restore : restores.all()) {

@@ -27,7 +27,7 @@ public record AcceptedLog(boolean reachesBack, List<Entry> entries, Progress end
     /**
      * What this node has of the cuts after a position and by a time. It stops with the cut that
      * reaches {@code maxBytes}. Empty while the node does not follow the shard. The node then keeps
-     * those entries for up to five minutes after their acceptance.
+     * those entries for at least five minutes after their acceptance.
      */
     CompletableFuture<Optional<AcceptedLog>> after(
         int shard, long position, long time, long maxBytes);

@@ -450,6 +450,20 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   }
 
   @Override
+  public void onShipped(long time) {
+    if (member.replica() instanceof RegistryReplica own) {
+      own.onShipped(time);
+    }
+  }
+
+  /** Takes no more part in the registry, and tells another member so. Call before hanging up. */
+  public void takeLeave() {
+    if (catalog().created() && catalog().cluster().level().isAtLeast(Level.V0_5)) {
+      member.takeLeave(locator.leader());
+    }
+  }
+
+  @Override
   public boolean isLeader() {
     RegistryReplica replica = member.replica();
     return replica != null && replica.isLeader();

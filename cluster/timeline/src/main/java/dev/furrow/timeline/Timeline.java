@@ -91,6 +91,9 @@ public interface Timeline {
   /** From this node's own member of the registry. Throws UNAVAILABLE if it has none. */
   CompletableFuture<RegistryNews> newsAfter(long time, boolean withSnapshot);
 
+  /** Lets that member forget the rulings through a time, since the archive has them. */
+  void onShipped(long time);
+
   /** The node that this one last had an update from. */
   @Nullable String leader();
 

@@ -21,6 +21,7 @@ import dev.furrow.server.admin.UpgradeRoutes;
 import dev.furrow.server.archive.ArchiveKeeper;
 import dev.furrow.server.archive.ArchiveRoutes;
 import dev.furrow.server.archive.ArchiveSweep;
+import dev.furrow.server.archive.Confirmations;
 import dev.furrow.server.archive.ContinuousBackup;
 import dev.furrow.server.archive.FetchFirst;
 import dev.furrow.server.archive.NodeArchive;
@@ -189,6 +190,7 @@ final class Node implements AutoCloseable {
                     origin != null ? own(origin) : FolderSeeds.of(identity, timeline::catalog))));
     // Hang up before the stores close, which takes a while: the others then take over at once.
     own(transport);
+    own(timeline::takeLeave);
     timeline.subscribe(fed::onUpdate);
     timeline.subscribe(shards::onUpdate);
     timeline.salvageFrom(new LastDisk(dataFolder, shards, fed));
@@ -409,7 +411,9 @@ final class Node implements AutoCloseable {
             foresight::prepareFor,
             hasServed));
     serve(new TableRoutes(timeline, calls, kafka::report));
-    serve(new GapRoutes(timeline, changes, propagation));
+    serve(
+        new GapRoutes(
+            timeline, changes, propagation, new Confirmations(timeline, archive)::command));
     serve(new ErasureRoutes(timeline, calls, changes, propagation, annex));
     new GapGauges(timeline, metrics);
     return kafka;

@@ -205,6 +205,11 @@ public final class ShardHost implements Shards, AutoCloseable {
         answer -> answer.complete(replicas.acceptedAfter(shard, position, time, maxBytes)));
   }
 
+  /** See {@link Replicas#onShipped}. */
+  public void onShipped(Map<Integer, Long> positions) {
+    turns.execute(() -> replicas.onShipped(positions));
+  }
+
   <T> CompletableFuture<T> inspect(Function<Replicas, T> question) {
     return inTurn(turns::handOver, answer -> answer.complete(question.apply(replicas)));
   }

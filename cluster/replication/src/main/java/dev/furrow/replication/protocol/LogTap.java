@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands a copy's accepted entries to the archive, and keeps them for a while until it has them. */
 final class LogTap {
-  /** Bounds the disk that an archive costs while it is away or too slow. */
+  /** Whatever room there is. Beyond that, it is up to {@link UnshippedLog}. */
   private static final long KEPT = 5 * Times.MINUTE;
 
   private static final int RECENT_ENTRIES = 1_024;

@@ -128,6 +128,11 @@ final class Replica {
     }
   }
 
+  /** Not a bud, nor a shard that has split. */
+  boolean takesWrites() {
+    return placement != null && !isBud && closedAt == Times.NEVER;
+  }
+
   boolean isPlaced() {
     return placement != null;
   }

@@ -39,12 +39,14 @@ public final class Replicas implements Journal.Recovery {
   private final Environment environment;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final FlushTurns flushTurns = new FlushTurns();
+  private final UnshippedLog unshipped;
   private @Nullable Catalog catalog;
   private long trimAt;
 
   /** Takes the shards that have files on disk, so that those no longer wanted get deleted. */
   public Replicas(Environment environment, Collection<Integer> shardsOnDisk) {
     this.environment = environment;
+    unshipped = new UnshippedLog(environment.node(), replicas);
     shardsOnDisk.forEach(this::replica);
   }
 
@@ -142,6 +144,11 @@ public final class Replicas implements Journal.Recovery {
         .flatMap(replica -> replica.acceptedAfter(position, time, maxBytes));
   }
 
+  /** Says through which positions the archive has the node's shards. */
+  public void onShipped(Map<Integer, Long> positions) {
+    unshipped.onShipped(positions);
+  }
+
   /** See {@link HeldLog#after}. */
   public Salvage.Copy held(
       Catalog by, int shard, Progress flushed, long proved, Predicate<byte[]> fits) {
@@ -190,7 +197,11 @@ public final class Replicas implements Journal.Recovery {
             ? waiting
             : flushTurns.take(waiting, replicas.size(), excess, environment.nowMillis());
     due.forEach(shard -> replica(shard).requestFlush());
-    for (Journal.Stretch gone : journal.trim(excess, needed.build().sorted().toArray())) {
+    long through =
+        catalog == null
+            ? excess
+            : unshipped.allowsTrimThrough(excess, catalog, journal.isFailing());
+    for (Journal.Stretch gone : journal.trim(through, needed.build().sorted().toArray())) {
       replicas.values().forEach(replica -> replica.log().trimmed(gone));
     }
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
@@ -15,6 +16,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.rows.Mark;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
@@ -40,7 +42,6 @@ import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.engine.Storage;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -373,20 +374,41 @@ class ShardHostTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the outage's instants can be shipped")
-  void theLogOutlastsALongOutageOfTheArchiveWhileThereIsRoom() throws IOException {
+  void theLogOutlastsALongOutageOfTheArchiveOnAFollowerThatRestarts() throws IOException {
+    writeInALongOutage();
+    cluster.stop("a");
+    cluster.start("a");
+    Futures.await(
+        Futures.await(cluster.host("a").awaitReadable(0, cluster.time(), PATIENCE)).flush());
+    await().during(Duration.ofSeconds(2)).until(() -> !logIsEmpty("a"));
+
+    cluster.makePrimary(0, "a");
+    assertThat(acceptedAfter(0, Times.NEVER, 1 << 20).entries()).hasSize(1);
+
+    cluster.host("a").onShipped(Map.of(0, 1L));
+    await().atMost(PATIENCE).until(() -> logIsEmpty("a"));
+  }
+
+  @Test
+  void theLogOfAnOutageGivesWayOnADiskThatRunsLow() throws IOException {
+    writeInALongOutage();
+
+    cluster.commit(new Command.ReportDisk("a", DiskRoom.LOW));
+
+    await().atMost(PATIENCE).until(() -> logIsEmpty("a"));
+    assertThat(logIsEmpty("b")).isFalse();
+  }
+
+  private void writeInALongOutage() throws IOException {
     cluster.retainedLogBytes = 0;
-    cluster.found(1, 1, "a");
-    writeUntilTrimmed("a");
-    long start = acceptedAfter(AcceptedLog.NO_POSITION, Times.NEVER, 1).end().position();
-    long written = write("a", 10).acceptedAt();
+    cluster.found(1, 2, "b", "a");
+    cluster.commit(new Command.SetArchive(ArchiveSettings.parse("file:///away", null)));
+    write("b", 10);
+    cluster.clockAhead.set(6 * Times.HOUR);
+  }
 
-    cluster.clockAhead.set(6 * Times.MINUTE);
-    await().atMost(PATIENCE).until(() -> list(cluster.dataOf("a").resolve("wal")).isEmpty());
-
-    assertThat(acceptedAfter(start, written, 1 << 20).reachesBack())
-        .as("the outage's instants can be shipped")
-        .isTrue();
+  private boolean logIsEmpty(String node) throws IOException {
+    return list(cluster.dataOf(node).resolve("wal")).isEmpty();
   }
 
   @Test

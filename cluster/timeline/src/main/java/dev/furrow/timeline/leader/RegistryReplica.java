@@ -135,6 +135,15 @@ public final class RegistryReplica implements Closeable {
         });
   }
 
+  public void onShipped(long time) {
+    loop.execute(
+        () -> {
+          synchronized (role) {
+            state.onShipped(time);
+          }
+        });
+  }
+
   /** A node's newest heartbeat replaces one that still waits, so a busy leader has no backlog. */
   public void onHeartbeat(String from, Heartbeat heartbeat) {
     if (unread.put(from, new Received(heartbeat, System.nanoTime())) == null) {

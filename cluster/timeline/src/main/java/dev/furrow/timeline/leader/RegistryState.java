@@ -5,7 +5,9 @@ import dev.furrow.catalog.Changes;
 import dev.furrow.catalog.shards.Cut;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Level;
+import dev.furrow.core.Times;
 import dev.furrow.core.UnknownLevelException;
+import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.registry.Draft;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.Proposal;
@@ -31,6 +33,10 @@ final class RegistryState {
   private static final Logger LOG = LoggerFactory.getLogger(RegistryState.class);
   private static final int RELEASED_SNAPSHOT = 1;
   private static final int SNAPSHOT_VERSION = 2;
+  private static final long UNSHIPPED_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
+  /** A new leader goes on from an earlier point if it finds the last ones damaged. */
+  private static final long KEPT_ONCE_SHIPPED = 5 * Times.MINUTE;
 
   private final Reigns reigns;
   private final Consumer<String> onHalt;
@@ -38,8 +44,8 @@ final class RegistryState {
   private Registry registry = new Registry();
   private RecentChanges recent = new RecentChanges(0);
 
-  /** Whole rulings, since there has been an archive. */
-  private RecentChanges rulings = new RecentChanges(0);
+  /** The whole rulings that the archive may lack. */
+  private RecentChanges rulings = new RecentChanges(0, UNSHIPPED_BYTES);
 
   private @Nullable CatalogImage image;
   private volatile @Nullable CatalogAt applied;
@@ -120,7 +126,14 @@ final class RegistryState {
     assembly.writeTo(out);
     reigns.writeTo(out);
     Supplier<byte[]> frozen = registry.freeze();
-    return () -> out.sized(frozen.get()).toArray();
+    boolean isBackedUp =
+        catalog().archive() instanceof ArchiveSettings archive && archive.restoreWindow() != null;
+    Consumer<Bytes.Writer> unshipped =
+        isBackedUp && level.isAtLeast(Level.V0_5) ? rulings.freeze() : _ -> {};
+    return () -> {
+      unshipped.accept(out.sized(frozen.get()));
+      return out.toArray();
+    };
   }
 
   void restore(byte[] snapshot) {
@@ -137,7 +150,10 @@ final class RegistryState {
     registry = Registry.restore(in.sized());
     stampedBy = System.nanoTime() / 1_000;
     recent = new RecentChanges(registry.time());
-    rulings = new RecentChanges(registry.time());
+    rulings =
+        in.remaining() > 0
+            ? RecentChanges.readFrom(in, UNSHIPPED_BYTES)
+            : new RecentChanges(registry.time(), UNSHIPPED_BYTES);
     applied = new CatalogAt(newest(), catalog());
     image = null;
   }
@@ -189,8 +205,13 @@ final class RegistryState {
     return new RegistryNews(
         time(),
         catalog(),
+        reigns.spans(time),
         later == null ? null : later.stream().map(EntryChanges::encoded).toList(),
         withSnapshot ? registry.freeze() : null);
+  }
+
+  void onShipped(long time) {
+    rulings.forgetThrough(time - KEPT_ONCE_SHIPPED);
   }
 
   long earliestBase() {

@@ -35,6 +35,11 @@ final class Reigns {
     return lastByFirst.isEmpty() ? 0 : lastByFirst.firstKey();
   }
 
+  boolean spans(long time) {
+    Map.Entry<Long, Long> reign = lastByFirst.floorEntry(time);
+    return reign != null && reign.getValue() >= time;
+  }
+
   Bookmark newest() {
     Map.Entry<Long, Long> reign = lastByFirst.lastEntry();
     return reign == null ? Bookmark.NONE : new Bookmark(history, reign.getKey(), reign.getValue());

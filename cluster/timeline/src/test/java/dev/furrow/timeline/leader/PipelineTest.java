@@ -12,7 +12,9 @@ import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Level;
+import dev.furrow.core.Times;
 import dev.furrow.core.UnknownLevelException;
+import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.PlacementStep;
@@ -117,6 +119,24 @@ class PipelineTest {
       sleeper.apply(entry.term(), Entry.decode(entry.entry()));
     }
     assertThat(sleeper.freeze().get()).isEqualTo(state.freeze().get());
+  }
+
+  @Test
+  void aRestartKeepsTheRulingsThatTheArchiveLacks() {
+    found();
+    var _ =
+        propose(
+            Actor.CLUSTER,
+            null,
+            new Command.SetArchive(ArchiveSettings.parse("file:///archive", null)));
+    commitAll();
+    long shipped = state.time();
+    var _ = propose(Actor.CLUSTER, null, new Command.JoinNode("b", "host", 1, ""));
+    commitAll();
+
+    assertThat(restarted(state).newsAfter(shipped, false).rulings()).hasSize(1);
+    state.onShipped(state.time() + Times.HOUR);
+    assertThat(restarted(state).newsAfter(shipped, false).rulings()).isNull();
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the gaps in tables' streams, and takes the word that settles one, or a restore. */
@@ -29,8 +30,14 @@ public final class GapRoutes implements RouteGroup {
   private final Timeline timeline;
   private final Changes changes;
   private final Propagation propagation;
+  private final Function<String, Command> confirmation;
 
-  public GapRoutes(Timeline timeline, Changes changes, Propagation propagation) {
+  public GapRoutes(
+      Timeline timeline,
+      Changes changes,
+      Propagation propagation,
+      Function<String, Command> confirmation) {
+    this.confirmation = confirmation;
     this.timeline = timeline;
     this.changes = changes;
     this.propagation = propagation;
@@ -57,7 +64,7 @@ public final class GapRoutes implements RouteGroup {
     routes.post(
         "/v1/restore/confirm",
         Access.role(Role.ADMINISTRATOR),
-        request -> submit(request, new Command.ConfirmRestore(reasonOf(request))));
+        request -> submit(request, confirmation.apply(reasonOf(request))));
   }
 
   /** Newest first. */

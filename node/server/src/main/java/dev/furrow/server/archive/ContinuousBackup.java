@@ -5,10 +5,12 @@ import dev.furrow.backup.Bases;
 import dev.furrow.backup.PointScrub;
 import dev.furrow.backup.PointWriter;
 import dev.furrow.backup.Pruner;
+import dev.furrow.backup.Shipped;
 import dev.furrow.backup.Shipper;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Json;
 import dev.furrow.core.Level;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class ContinuousBackup implements AutoCloseable {
   private static final MessageType SHIP = new MessageType(110, MessageType.Lane.DATA);
   private static final MessageType RECORD_NOW = new MessageType(115, MessageType.Lane.DATA);
+  private static final MessageType SHIPPED = new MessageType(116, MessageType.Lane.DATA);
   private static final Duration BEAT = Duration.ofSeconds(1);
   private static final Duration TO_SHIP = Duration.ofMinutes(1);
   private static final Duration TO_STOP = Duration.ofSeconds(3);
@@ -84,6 +87,14 @@ public final class ContinuousBackup implements AutoCloseable {
         (_, order) ->
             CompletableFuture.supplyAsync(
                 () -> shipper(connection()).ship(order), Thread::startVirtualThread));
+    transport.on(
+        SHIPPED,
+        (_, body) -> {
+          Shipped shipped = Json.read(body, Shipped.class);
+          shards.onShipped(shipped.positions());
+          timeline.onShipped(shipped.registryTime());
+          return CompletableFuture.completedFuture(Transport.EMPTY);
+        });
     Gauge.builder(
             "furrow.restore.point.age.seconds",
             () ->
@@ -169,11 +180,32 @@ public final class ContinuousBackup implements AutoCloseable {
         var writer = new PointWriter(() -> connection().objects(), cluster(), new Calls(), BEAT);
         turn = own = new Turn(writer, new PointScrub(writer, cluster()), began);
       }
-      if (!own.writer.step(window)) {
+      boolean hasMore = own.writer.step(window);
+      if (own.writer.shipped() instanceof Shipped shipped) {
+        announce(shipped);
+      }
+      if (!hasMore) {
         return;
       }
     }
     turn = null;
+  }
+
+  private void announce(Shipped shipped) {
+    Catalog catalog = timeline.catalog();
+    if (!catalog.cluster().level().isAtLeast(Level.V0_5)) {
+      return;
+    }
+    shipped
+        .byNode(catalog)
+        .forEach(
+            (node, part) -> {
+              if (timeline.liveNodes().contains(node)) {
+                var _ =
+                    transport.call(
+                        Addresses.of(catalog.node(node)), SHIPPED, Json.bytes(part), BEAT);
+              }
+            });
   }
 
   private void tendIfDue() {

@@ -1,0 +1,34 @@
+package dev.furrow.server.archive;
+
+import dev.furrow.archive.Archive;
+import dev.furrow.archive.ArchiveException;
+import dev.furrow.backup.LostWithdrawals;
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
+import dev.furrow.core.FurrowException;
+import dev.furrow.registry.Command;
+import dev.furrow.timeline.Timeline;
+import java.util.List;
+
+/** Has the confirmation of a recovery withdraw again what the archive knows to be withdrawn. */
+public record Confirmations(Timeline timeline, NodeArchive archive) {
+  private static final String WAIVER = "without the archive:";
+
+  public Command.ConfirmRestore command(String reason) {
+    Catalog catalog = timeline.currentCatalog();
+    boolean followsRecovery = catalog.restores().spared() != null;
+    try {
+      List<Change> withdrawn =
+          followsRecovery
+                  && !reason.startsWith(WAIVER)
+                  && archive.findLabelled() instanceof Archive found
+              ? LostWithdrawals.of(catalog, found.objects())
+              : List.of();
+      return new Command.ConfirmRestore(reason, withdrawn.isEmpty() ? null : withdrawn);
+    } catch (ArchiveException e) {
+      throw FurrowException.refused(
+          "the archive may have erasures and revocations that the recovery lost, but %s. Try again, or if it is gone for good, start the reason with `%s`"
+              .formatted(e.getMessage(), WAIVER));
+    }
+  }
+}
