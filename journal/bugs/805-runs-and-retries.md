@@ -1,4 +1,4 @@
-# A copy that missed loads keeps runs of its own, and a retry across an upgrade is refused
+# A copy that missed loads kept runs of its own, and a retry across an upgrade is refused
 
 **Who found it.** A model, by reading the manual and the journal.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Loads merge by size and by what is current at the time. A key is bound to a hash of its command's JSON, and some commands have gained fields.
 
-**Open.** Merging loads by periods would mix replaced loads with current ones, which slows reads. Knowing old retries would take each release's own encoding of each command. Neither was built.
+**Fix.** A copy takes the runs in which a majority has the same loads, in one commit, once their digests add up to its own. Merging loads by periods would mix replaced loads with current ones, which slows reads.
 
-**Tests,** expected to fail. `SharedRunsTest.aCopyThatMissedLoadsComesToTheSameRuns` and `ReleasedLogsTest.aReleasesSnapshotKnowsTheRetriesOfItsCommands`.
+**Left.** If all three copies grouped their loads differently, none has a majority.
+
+**Cost.** That copy fetches those loads once.
+
+**Tests.** `SharedRunsTest.aCopyThatMissedLoadsComesToTheSameRuns`, and for the retries `ReleasedLogsTest.aReleasesSnapshotKnowsTheRetriesOfItsCommands`.

@@ -23,6 +23,12 @@ public interface StoreFiles extends FileSet.Source {
    */
   CompletableFuture<Boolean> replace(ListedRun theirs, FileSet.Source source);
 
+  /**
+   * The same for runs of one table that have the loads of some of this copy's, grouped otherwise.
+   */
+  CompletableFuture<Boolean> regroup(
+      List<ListedRun> own, List<ListedRun> theirs, FileSet.Source source);
+
   /** The summaries as of a time, that this copy has written since it was opened. */
   List<SummaryOffer> offers(long asOf);
 

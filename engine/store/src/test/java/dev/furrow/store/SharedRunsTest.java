@@ -11,7 +11,6 @@ import dev.furrow.core.Times;
 import dev.furrow.store.engine.Storage;
 import dev.furrow.store.sharing.Agreement;
 import dev.furrow.store.table.Companion;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -246,7 +245,6 @@ class SharedRunsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "runs that only the latecomer has")
   void aCopyThatMissedLoadsComesToTheSameRuns() {
     // The third replaces the first.
     for (long time : List.of(log.now, log.now + 10, log.now)) {

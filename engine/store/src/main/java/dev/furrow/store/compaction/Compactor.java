@@ -174,23 +174,15 @@ public final class Compactor {
     }
   }
 
-  /** Gives one of the {@link #lasting} runs to a job, and merges it with no other meanwhile. */
+  /** Gives some of the {@link #lasting} runs to a job, and merges none of them meanwhile. */
   public synchronized CompletableFuture<Void> rewrite(
-      Table table, Predicate<Run> wanted, Function<Run, Jobs.Job> job) {
-    return lasting(table).stream()
-        .filter(wanted)
-        .findAny()
-        .map(
-            run ->
-                submit(
-                    table,
-                    new Merge(Purpose.AGEING, List.of(run.info())),
-                    List.of(run),
-                    job.apply(run)))
-        .orElseGet(
-            () ->
-                CompletableFuture.failedFuture(
-                    FurrowException.unavailable("the run is being merged")));
+      Table table, Predicate<Run> wanted, Function<List<Run>, Jobs.Job> job) {
+    List<Run> runs = lasting(table).stream().filter(wanted).toList();
+    if (runs.isEmpty()) {
+      return CompletableFuture.failedFuture(FurrowException.unavailable("the run is being merged"));
+    }
+    Merge merge = new Merge(Purpose.AGEING, runs.stream().map(Run::info).toList());
+    return submit(table, merge, runs, job.apply(runs));
   }
 
   /**

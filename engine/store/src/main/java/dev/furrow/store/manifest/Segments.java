@@ -5,6 +5,7 @@ import dev.furrow.core.Miniature;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.FileSet;
+import dev.furrow.store.ListedRun;
 import dev.furrow.store.PurgeMark;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.Snapshot;
@@ -38,6 +39,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
@@ -340,9 +342,44 @@ public final class Segments {
     return run;
   }
 
-  /** Fetches another copy's run, and puts it in the place of one if it passes a check. */
+  /**
+   * Fetches another copy's runs, and puts them in the place of some if each in turn passes a check.
+   */
   public boolean replace(
-      Table table, Run own, FileSet files, FileSet.Source source, Predicate<Run> check)
+      Table table,
+      List<Run> own,
+      List<ListedRun> theirs,
+      FileSet.Source source,
+      Predicate<Run> check)
+      throws IOException {
+    List<Run> fetched = new ArrayList<>();
+    boolean isReplaced = false;
+    try {
+      for (ListedRun listed : theirs) {
+        var accepted =
+            new SegmentInfo.Bounds(
+                listed.contents().firstAccepted(), listed.contents().lastAccepted());
+        if (!(fetch(table, listed.files(), accepted, source, check) instanceof Run run)) {
+          return false;
+        }
+        fetched.add(run);
+      }
+      commit(List.of(new Swap(table, own, fetched)), null);
+      isReplaced = true;
+      return true;
+    } finally {
+      if (!isReplaced) {
+        fetched.forEach(run -> discardLater(run.files()));
+      }
+    }
+  }
+
+  private @Nullable Run fetch(
+      Table table,
+      FileSet files,
+      SegmentInfo.Bounds accepted,
+      FileSet.Source source,
+      Predicate<Run> check)
       throws IOException {
     // Damage in these files says nothing of this store.
     Health foreign = new Health();
@@ -356,14 +393,14 @@ public final class Segments {
         long checksum = Downloads.fetch(file, source, paths.getLast(), health);
         try (ByteSource bytes = new LocalFile(paths.getLast(), file.bytes(), foreign)) {
           infos.add(
-              SegmentFile.describe(bytes, table.id(), id, own.info().accepted(), checksum, 0)
+              SegmentFile.describe(bytes, table.id(), id, accepted, checksum, 0)
                   .withSha256(file.sha256()));
         }
       }
       try (var fetched =
           new Table.Pinned(List.of(open(table, infos, new Dictionaries(), foreign)))) {
         if (!check.test((Run) fetched.parts().getFirst())) {
-          return false;
+          return null;
         }
       }
       checked = openNew(table, infos);
@@ -372,8 +409,7 @@ public final class Segments {
         folder.deleteSegments(paths);
       }
     }
-    install(table, List.of(own), checked);
-    return true;
+    return checked;
   }
 
   /** Commits runs as archived, with these descriptions of their files, and deletes the files. */
@@ -390,7 +426,8 @@ public final class Segments {
     List<FileSet.File> files = run.files().stream().map(file -> file.info().file()).toList();
     FileSet all = new FileSet(table.id(), files, List.of());
     Downloads.requireRoom(all, folder.path());
-    var _ = replace(table, run, all, archive.sourceOf(files), _ -> true);
+    Run local = fetch(table, all, run.info().accepted(), archive.sourceOf(files), _ -> true);
+    install(table, List.of(run), Objects.requireNonNull(local));
   }
 
   /** What either manifest that may be on disk needs of the archive. */

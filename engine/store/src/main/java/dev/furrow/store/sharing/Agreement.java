@@ -58,6 +58,62 @@ public final class Agreement {
 
   /** The {@code peers} are the other members that have answered. */
   public Outcome reconcile(StoreFiles files, List<Peer> peers, int majority) {
+    Outcome first = agreeOnVersions(files, peers, majority);
+    int regrouped =
+        first.unagreed().isEmpty() ? 0 : regroup(first.unagreed(), files, peers, majority);
+    if (regrouped == 0) {
+      return first;
+    }
+    Outcome last = agreeOnVersions(files, peers, majority);
+    return new Outcome(
+        last.agreed(), last.unagreed(), first.fetched() + regrouped + last.fetched());
+  }
+
+  /**
+   * Takes only runs that a majority has without this copy, so no two copies swap theirs. Returns
+   * how many.
+   */
+  private int regroup(List<ListedRun> unagreed, StoreFiles files, List<Peer> peers, int majority) {
+    Map<ListedRun.Contents, Long> holders =
+        peers.stream()
+            .flatMap(peer -> peer.runs().stream())
+            .collect(Collectors.groupingBy(ListedRun::contents, Collectors.counting()));
+    List<ListedRun> left = new ArrayList<>(unagreed);
+    int taken = 0;
+    for (Peer peer : peers) {
+      List<ListedRun> usual =
+          peer.runs().stream()
+              .filter(run -> holders.getOrDefault(run.contents(), 0L) >= majority)
+              .filter(run -> files.canRead(run.files()) && !refused.contains(run.files().sha256()))
+              .toList();
+      for (ListedRun run : unagreed) {
+        if (Regrouping.around(run, left, usual) instanceof Regrouping group
+            && group.own().getFirst().equals(run)
+            && take(files, group, peer.source())) {
+          left.removeAll(group.own());
+          taken += group.theirs().size();
+        }
+      }
+    }
+    return taken;
+  }
+
+  private boolean take(StoreFiles files, Regrouping group, FileSet.Source source) {
+    try {
+      if (Futures.await(files.regroup(group.own(), group.theirs(), source))) {
+        return true;
+      }
+      group.theirs().forEach(run -> refused.add(run.files().sha256()));
+      LOG.error(
+          "Another copy has other rows than this one around {}", group.own().getFirst().contents());
+    } catch (FurrowException e) {
+      LOG.info(
+          "Keeping this copy's {} for now: {}", group.own().getFirst().contents(), e.getMessage());
+    }
+    return false;
+  }
+
+  private Outcome agreeOnVersions(StoreFiles files, List<Peer> peers, int majority) {
     List<ListedRun> own = files.runs();
     Map<ListedRun.Contents, List<Held>> versions =
         Stream.concat(Stream.of(new Peer(own, files)), peers.stream())

@@ -26,9 +26,12 @@ import dev.furrow.store.summary.SummaryShelf;
 import dev.furrow.store.table.Table;
 import dev.furrow.store.table.Tables;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** The one {@link StoreFiles}. */
 public final class FolderFiles implements StoreFiles {
@@ -127,23 +130,28 @@ public final class FolderFiles implements StoreFiles {
 
   @Override
   public CompletableFuture<Boolean> replace(ListedRun theirs, FileSet.Source source) {
-    Table table = tables.get(theirs.contents().tableId());
+    return regroup(List.of(theirs), List.of(theirs), source);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> regroup(
+      List<ListedRun> listed, List<ListedRun> theirs, FileSet.Source source) {
+    Table table = tables.get(theirs.getFirst().contents().tableId());
+    List<ListedRun.Contents> replaced = listed.stream().map(ListedRun::contents).toList();
     CompletableFuture<Boolean> isSame = new CompletableFuture<>();
     return compactor
         .rewrite(
             table,
-            run -> contentsOf(table, run).equals(theirs.contents()),
+            run -> replaced.contains(contentsOf(table, run)),
             own ->
                 () -> {
                   try {
-                    prepareFor(theirs.files());
+                    if (own.size() != replaced.size()) {
+                      throw FurrowException.unavailable("a run is being merged");
+                    }
+                    theirs.forEach(run -> prepareFor(run.files()));
                     isSame.complete(
-                        segments.replace(
-                            table,
-                            own,
-                            theirs.files(),
-                            source,
-                            other -> haveSameRows(table, own, other)));
+                        segments.replace(table, own, theirs, source, sameRows(table, own, theirs)));
                   } catch (FurrowException e) {
                     isSame.completeExceptionally(
                         e); // A peer's failure must not pause the merges here.
@@ -152,12 +160,18 @@ public final class FolderFiles implements StoreFiles {
         .thenCompose(_ -> isSame);
   }
 
-  private boolean haveSameRows(Table table, Run own, Run other) {
+  /** Takes their runs in order, and passes the last only if all have the rows of this copy's. */
+  private Predicate<Run> sameRows(Table table, List<Run> own, List<ListedRun> theirs) {
     Scans scans = new Scans(table, health);
     // The catalog may know of a publication that this copy has not reached.
     Sight sight = Sight.at(Times.NEVER - 1, loads);
-    return contentsOf(table, other).equals(contentsOf(table, own))
-        && scans.digest(List.of(other), sight) == scans.digest(List.of(own), sight);
+    Iterator<ListedRun> expected = theirs.iterator();
+    AtomicLong digest = new AtomicLong();
+    return other -> {
+      long soFar = digest.addAndGet(scans.digest(List.of(other), sight));
+      return contentsOf(table, other).equals(expected.next().contents())
+          && (expected.hasNext() || soFar == scans.digest(List.copyOf(own), sight));
+    };
   }
 
   @Override
