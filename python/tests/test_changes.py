@@ -3,10 +3,12 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
-from datetime import datetime
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import httpx
+import pandas as pd
 import pytest
 from conftest import Node
 
@@ -137,3 +139,16 @@ def test_a_gate_run_that_outlasts_its_deadline_is_confirmed_and_not_repeated(
     approve_two_versions(client, "meanwhile")
     snapshot = httpx.post(run, json={}, headers=headers, timeout=60).json()["snapshot"]
     assert datetime.fromisoformat(snapshot) <= datetime.fromisoformat(between)
+
+
+def test_many_changes_to_one_table_at_once_all_land(client: furrow.Client) -> None:
+    view = {"name": "crowded", "version": 1, "team": "risk", "entity": "holder", "time": "at"}
+    client.apply({"views": [view | {"features": {"cap": "long"}}]})
+
+    def load(day: int) -> int:
+        start = datetime(2026, 1, day, tzinfo=UTC)
+        rows = pd.DataFrame({"holder": [day], "at": [start], "cap": [day]})
+        return client.load("crowded@v1", rows, start, start + timedelta(days=1)).added
+
+    with ThreadPoolExecutor(30) as threads:
+        assert sum(threads.map(load, range(1, 31))) == 30
