@@ -12,4 +12,7 @@ years after its row is refused, unless the format gives the first year, as in `y
 
 **Tests.** `EveryWayInTest`, `LiteralZonesTest` and `DeclaredFieldsTest`.
 
-**Cost.** Far maturities with two-digit years need the braces. A lone birth of someone over 94 still passes a century late, since it looks like a card's expiry.
+**Cost.** Far maturities with two-digit years need the braces. So does a birth of the last 15 years.
+
+**Births of the very old.** One of someone over 94 passed a century late, since it looks like a card's expiry. Only the field's name tells them apart, so a name that says birth now gets the stricter limit (`DeclaredCenturyTest`).
+Under another name it still passes. To refuse every date after its row would stop streams of plain due dates, and still miss those over 100.

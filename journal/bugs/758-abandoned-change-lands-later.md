@@ -11,7 +11,7 @@ The Java and Python clients and the console send the header. A client that ends 
 
 **Rejected.** Waiting out the deadline after a success too, as rows do: the key already stops the other attempts, and a rollback would take 15 s whenever a node failed.
 
-**Left.** A process that is killed can't wait. If the network holds its request and not its close, that can land until its deadline: 15 s at first, or the time limit of a publish or a gate's run. A leader of 0.4.0 overlooks the deadline.
+**Left.** Killed clients, publishes and gates' runs, until [996](996-abandoned-gate-run-lands-later.md). A leader of 0.4.0 overlooks the deadline.
 
 **Tests.** `IdempotencyTest.aDeadlineStops…`, `UnseenMovesTest`, `FurrowClientTest.aChangeThatEndsWithoutAVerdictCanNoLongerLand` and `test_changes.py`.
 

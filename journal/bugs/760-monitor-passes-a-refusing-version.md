@@ -10,7 +10,7 @@ A refused decision keeps that it asked for reasons, as an empty list. Two refusa
 **Rejected.** Leaving out whatever the rival refuses too. A rollback target that needs an input which callers dropped refuses everything, and would have hidden every failure of the holder.
 Counting a lag from before a version was registered: a new source's backlog would fail its gate for a week.
 
-**Left.** A hedged request is logged by each node that answers it, and counts twice. A 403 of a JWT's caller is left out.
+**Left.** Hedges, until [1040](1040-attempts-count-twice.md). A 403 of a JWT's caller is left out.
 
 **Test.** `RivalsTest`.
 

@@ -8,6 +8,9 @@
 
 **Rejected.** A limit of seconds. A run that is cut short at 100 requests has a PSI of 0.1 by chance, and could roll a sound version back.
 
-**Left.** As many slow teams as there are threads still hold up the rest.
+**Second fix.** As many slow teams as there are threads still held up the rest, and more threads would break the bound on memory. In `MonitorTurns` the youngest run gives way once it has taken 10 s more than four times what a waiting monitor last took.
+The oldest never does, so every slow run ends in its turn. Only the measuring is cut short, and no rollback.
 
-**Test.** `HeavyMonitorsTest`.
+**Tests.** `HeavyMonitorsTest` and `MonitorTurnsTest`.
+
+**Cost.** A run that gives way starts over. A new leader knows no lengths, so each slow team can cost the others 10 s once more.

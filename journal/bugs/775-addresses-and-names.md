@@ -1,12 +1,19 @@
-# Nodes call any address that a writer names, and rules mistake who is who
+# Nodes called any address that a writer named, and rules mistook who was who
 
 **Who found it.** A model, by reading the manual and the journal.
 
 **How it showed.** A token with only the role `writer` names a port as its source's broker, and a node connects to it. An author registers with her token, and approves that version with her JWT. After a change of issuer, a person with the `sub` of someone at the old one passes for them.
 
-**Cause.** Nothing lists the addresses that nodes may call. A token does not say whose it is. `Identity.name` has the subject alone.
+**Cause.** Nothing limited the addresses that nodes call. A token did not say whose it was. `Identity.name` had the subject alone.
 
-**Open.** No fix was tried. The first two need new settings: a list of addresses, and a token's owner. The third changes names that are stored with every version and result, and that definitions may list.
+**Fix,** from level 5.
 
-**Tests,** expected to fail. `AwkwardCallersTest.noNodeCallsAnAddressThatOnlyAWriterHasNamed`, and `SignOnTest`'s `anAuthorWithATokenIsStillTheAuthorOnceSignedOn` and `oneSubjectOfTwoIssuersIsTwoPeople`.
-The second ties the token to its owner only by its name, for want of any other way.
+- `AddressRules`: an address that no table has needs an administrator. The tables are the list, so there is no setting, and those in use stay.
+- A token may name its holder, and must under single sign-on if it can register or approve. `Holders` takes two names for one person if their holders match, if a token is named as the username, or if the subjects match at any issuers, since an issuer may only have moved.
+- People of any issuer but the first are named `oidc:ISSUER#SUB`, so no stored name changes. A block that is turned off is kept, to remember which was the first.
+
+**Left.** Nothing tells whose an older token is if its name does not. An administrator can make a token under any holder. A broker that an administrator has let in can name other brokers.
+
+**Tests.** `AddressesTest`, `SignOnTest` and `AwkwardCallersTest.noNodeCallsAnAddressThatOnlyAWriterHasNamed`.
+
+**Cost.** A new broker takes an administrator once.

@@ -7,6 +7,7 @@
 **Cause.** Only unknown tokens and `not_found` were confirmed with the registry.
 
 **Fix.** `NotFoundCheck` confirms every call's `forbidden` too, and `Tokens` each refusal that rests on the `oidc` block. A first attempt missed a route's own check of a JWT's role.
+A second missed a handler's, which was repeated with the old roles. That now gets 503 if the JWT's rights have changed.
 
 **Test.** `StaleRefusalsTest`, `TokensTest`.
 

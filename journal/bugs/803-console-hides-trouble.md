@@ -8,6 +8,10 @@
 
 **Fix.** The first day is the baseline, the list has both badges, and the table has each policy's checks.
 
-**Open.** The feature of zeros is still "Stable". Gates and monitors use the same bins, so other bins would change their verdicts.
+Where four in five values are the same, `Bins` halves those on each side, and gives bins to what lies outside their range. Deciles of the rest would be left empty by chance in a sample of 100.
 
-**Tests.** `namesakes.spec.js`, and `distribution.spec.js`, whose case of the zeros is expected to fail.
+The first fix also left the first day's PSI untested, since its badge no longer showed it. The test now reads the number.
+
+**Tests.** `namesakes.spec.js`, `distribution.spec.js` and `MeasuresTest`.
+
+**Cost.** Gates and monitors use the same bins, so they can fail where they passed.

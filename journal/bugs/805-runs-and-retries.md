@@ -8,6 +8,8 @@
 
 **Fix.** A copy takes the runs in which a majority has the same loads, in one commit, once their digests add up to its own. Merging loads by periods would mix replaced loads with current ones, which slows reads.
 
+In the releases' logs only one command's hash differed: an apply from 0.1.0, whose gates have gained two defaults. `RememberedResults` also tries the hash without them.
+
 **Left.** If all three copies grouped their loads differently, none has a majority.
 
 **Cost.** That copy fetches those loads once.

@@ -6,6 +6,9 @@
 
 **Fix.** `Blame` leaves a feed's trouble out if the log shows that the cluster refused the request: as unavailable, overloaded or expired, or for the age of the copy.
 
-**Left.** At an outage's edges the stream alone is too far behind for a moment. The rival does answer those requests, so they count, and can exceed a small `max_error_rate`.
+**Second fix.** At an outage's edges the stream alone is too far behind, and those requests counted. No replay can see an outage, but the refusing node can. `Interruptions` adds a note to the refusal
+if the feed kept up until the node lost touch, restarted or saw another fail, and has yet to get past that time. `Blame` reads the note in the log.
 
-**Test.** `BlameTest`. Frozen nodes no longer show it, since a node that is out of touch now refuses a score before it is logged.
+**Cost.** A feed that dies during an outage counts against its version 30 s to five minutes later. One that is past the outage and still catching up counts at once.
+
+**Tests.** `BlameTest` and `InterruptionsTest`. Frozen nodes no longer show it, since a node that is out of touch now refuses a score before it is logged.
