@@ -56,17 +56,18 @@ export async function post(path, body, { exact = false, idempotencyKey } = {}) {
     "content-type": "application/json",
     ...(idempotencyKey && {
       "idempotency-key": idempotencyKey,
-      "furrow-deadline": await deadline(),
+      ...(await validity()),
     }),
   };
   return call(path, { method: "POST", headers, body: JSON.stringify(body) }, exact);
 }
 
-/** A time of the cluster's, after which a change that this page has given up on can't be made. */
-async function deadline() {
+/** Keeps a change that this page has given up on from landing late, or after a later one. */
+async function validity() {
   /** @type {{time: string, slowdown: number}} */
   const { time, slowdown } = await get("/v1/time");
-  return new Date(Date.parse(time) + TIMEOUT_MS / slowdown).toISOString();
+  const deadline = new Date(Date.parse(time) + TIMEOUT_MS / slowdown).toISOString();
+  return { "furrow-sent-at": time, "furrow-deadline": deadline };
 }
 
 /**

@@ -21,7 +21,13 @@ public record Validity(long sentAt, long deadline) {
 
   /** These only add something of their own, so they neither undo nor can be undone. */
   private static final Set<String> ADDITIONS =
-      Set.of("register_model", "begin_load", "count_load", ErasureRules.ACTION, ScoreSet.AUDITED_AS);
+      Set.of(
+          "register_model",
+          "begin_load",
+          "count_load",
+          "monitor_failed",
+          ErasureRules.ACTION,
+          ScoreSet.AUDITED_AS);
 
   /** Whether something that the changes are about has changed since the attempt was sent. */
   boolean isOvertaken(Catalog catalog, List<Change> changes) {
