@@ -263,7 +263,7 @@ components:
         load_schedule:
           type: object
           description: A batch source's `load_every`, which is absent for a month, and its `load_ends_at`.
-          properties: {every: {$ref: '#/components/schemas/Duration'}, ends_at: {$ref: '#/components/schemas/Time'}}
+          properties: {every: {$ref: '#/components/schemas/Duration'}, ends_at: {$ref: '#/components/schemas/TimeOrNull'}}
         former_stream:
           type: object
           description: What fed a source before it was declared a batch source.

@@ -151,7 +151,7 @@ public final class DefinitionDiff {
     put("max_lag", table.maxLag());
     if (table.loadSchedule() instanceof LoadSchedule loads) {
       put("load_every", Objects.requireNonNullElse(loads.every(), LoadSchedule.MONTH));
-      put("load_ends_at", loads.endsAt() instanceof Long end ? Times.format(end) : null);
+      put("load_ends_at", loads.endsAt() == Times.NEVER ? null : Times.format(loads.endsAt()));
     }
     put("retention", catalog.retentionOf(table.id()));
     put("feed", table.stream() == null ? "batch" : "stream");

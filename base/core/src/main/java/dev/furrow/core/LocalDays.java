@@ -32,7 +32,13 @@ public record LocalDays(ZoneId zone) {
 
   /** The time that lies a span earlier. */
   public long minus(long time, long span) {
-    return areWhole(span) ? whenShown(shownAt(time) - span) : time - span;
+    if (!areWhole(span)) {
+      return time - span;
+    }
+    long shown = shownAt(time) - span;
+    // Where a day's last hour is skipped, its times stay on that day.
+    long nextMidnight = shown - Math.floorMod(shown, Times.DAY) + Times.DAY;
+    return Math.min(whenShown(shown), whenShown(nextMidnight) - 1);
   }
 
   /** The first instant of the span that ends with {@code last}. */
@@ -69,7 +75,9 @@ public record LocalDays(ZoneId zone) {
     if (skip != null && skip.isGap()) {
       // A skipped midnight's rows are dated at the change, so that day's other times follow it.
       long midnight = shown - Math.floorMod(shown, Times.DAY);
-      boolean skipsMidnight = midnight >= instantOf(skip) + micros(skip.getOffsetBefore());
+      boolean skipsMidnight =
+          midnight >= instantOf(skip) + micros(skip.getOffsetBefore())
+              && midnight + Times.DAY > instantOf(skip) + micros(skip.getOffsetAfter());
       return instantOf(skip) + (skipsMidnight && shown > midnight ? 1 : 0);
     }
     return shown - micros(zone.getRules().getOffset(dateTime(shown)));

@@ -34,6 +34,7 @@ class LoadedTwinTest extends Twins {
           "Atlantic/Azores",
           "America/Santiago",
           "America/Havana",
+          "America/Nuuk",
           "Australia/Lord_Howe",
           "UTC");
   private static final List<Long> DELAYS = List.of(0L, 5 * HOUR, DAY, 3 * DAY);

@@ -10,8 +10,8 @@ final class LoadScheduleParser {
   private LoadScheduleParser() {}
 
   static @Nullable LoadSchedule parse(Element source) {
-    Long endsAt = source.orNull("load_ends_at", Element::time);
-    if (endsAt == null && source.optional("load_every").isEmpty()) {
+    long endsAt = source.optional("load_ends_at").map(Element::time).orElse(Times.NEVER);
+    if (endsAt == Times.NEVER && source.optional("load_every").isEmpty()) {
       return null;
     }
     Element given = source.required("load_every");
@@ -19,7 +19,7 @@ final class LoadScheduleParser {
       return new LoadSchedule(null, endsAt, null);
     }
     Duration every = given.positiveDuration();
-    if (endsAt == null && Times.DAY % Times.of(every) != 0) {
+    if (endsAt == Times.NEVER && Times.DAY % Times.of(every) != 0) {
       throw given.error(
           "such loads don't end at each midnight, so give the end of any one as `load_ends_at`");
     }

@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * The event times at which a batch source's loads end.
  *
  * @param every absent for a calendar month
- * @param endsAt one of those times; absent for the midnight that began 1970
+ * @param endsAt one of those times; {@link Times#NEVER} for the midnight that began 1970
  * @param days absent for UTC
  */
 public record LoadSchedule(
-    @Nullable Duration every, @Micros @Nullable Long endsAt, @Nullable LocalDays days) {
+    @Nullable Duration every, @Micros long endsAt, @Nullable LocalDays days) {
   public static final String MONTH = "month";
 
   public LoadSchedule in(@Nullable LocalDays zone) {
@@ -37,10 +37,10 @@ public record LoadSchedule(
     LocalDays zone = Objects.requireNonNullElse(days, LocalDays.UTC);
     if (every != null && Times.of(every) <= Times.HOUR) {
       // Such loads go on through the hour that the clocks repeat.
-      long first = endsAt != null ? endsAt : zone.floor(time, Times.DAY);
+      long first = endsAt != Times.NEVER ? endsAt : zone.floor(time, Times.DAY);
       return time - Math.floorMod(time - first, Times.of(every)) + later * Times.of(every);
     }
-    long first = endsAt != null ? zone.shownAt(endsAt) : 0;
+    long first = endsAt != Times.NEVER ? zone.shownAt(endsAt) : 0;
     long shown = zone.shownAt(time);
     if (every != null) {
       long step = Times.of(every);

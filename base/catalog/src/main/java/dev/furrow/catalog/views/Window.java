@@ -38,12 +38,13 @@ public record Window(
     if (length == Times.NEVER) {
       return origin;
     }
-    long first = days == null ? end - length + 1 : days.firstOf(length, end);
     if (hop == 0) {
-      return first;
+      return days == null ? end - length + 1 : days.firstOf(length, end);
     }
-    long edge = overLoads ? first : first - 1;
-    return days == null ? edge - Math.floorMod(edge, hop) : days.floor(edge, hop);
+    long edge = overLoads ? end + 1 : end;
+    return days == null
+        ? edge - length - Math.floorMod(edge - length, hop)
+        : days.floor(days.minus(edge, length), hop);
   }
 
   /**
