@@ -1,10 +1,22 @@
-# A change that dates an event before an erasure leaves it at its old time
+# A change that dated an event before an erasure left it at its old time
 
-**Found by** a tester (a model). **Open; no fix was tried.**
+**Found by** a tester (a model).
 
-**How it shows.** An erased key comes back with an event, which its change feed then dates before the erasure. The event still counts at its old time, unmarked.
+**How it showed.** An erased key came back with an event, which its change feed then dated before the erasure. The event still counted at its old time, unmarked. A view whose keys name rows had the same fault.
 
-**Cause.** Rows that an erasure covers are dropped before the log, so that no file has the key again. The change therefore retracts nothing. Logging a retraction in its place would write the key for every late row,
-and must wait for a way to tell first whether the id has a version.
+**Cause.** Rows that an erasure covers are dropped before the log, so that no file has the key again. The change therefore retracted nothing.
 
-**Test.** `LosslessTwinTest`, expected to fail.
+**Fix.** A deletion stands in for the change, dated just after the erasure, with the record's place in its topic. The log gets it with only hashes of the key and id.
+Each copy looks for a row since the erasure that has those hashes, and stores the deletion only then. See `ErasedChanges`.
+
+| Weighed | Why not |
+|---|---|
+| Log a plain retraction | A feed that repeats an erased borrower's rows would put the key back into logs and the archive. |
+| Ask the shard first whether the id has a version | That version may still be on its way. |
+| Mark every later value of a returned key | Clean input would be marked for ever. |
+
+**Left.** A deletion that finds no row leaves no note. So if an older version of that id is a reject, and is replayed afterwards, it counts.
+
+**Test.** `LosslessTwinTest`, for sources and views, posted and from a topic.
+
+**Cost.** Such an entry has a new prefix, at level 5 only. Applying it reads the entity's rows since the erasure once.

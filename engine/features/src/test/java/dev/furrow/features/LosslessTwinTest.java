@@ -5,9 +5,11 @@ import static dev.furrow.core.Times.HOUR;
 import static dev.furrow.core.Times.MINUTE;
 import static dev.furrow.core.Times.SECOND;
 import static dev.furrow.features.Shard.START;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.tables.Gap;
+import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Durations;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Level;
@@ -17,8 +19,8 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.registry.Command;
-import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -119,6 +121,30 @@ class LosslessTwinTest extends Twins {
     compareStreams("spend@v1:hopping", /* isClean= */ true);
   }
 
+  @Test
+  void aSummaryCountsTheSameLocalDaysAsTheRows() {
+    open(0, Level.NEWEST);
+    maxFuture = HOUR;
+    defineStreams();
+    // Denver's clocks went forward the day before.
+    pass(Times.parse("2027-03-15T20:00:00Z") - now);
+    for (long time = now - 3 * DAY; time < now; time += 30 * SECOND) {
+      events.add(new Event(0, events.size() + 1, time));
+    }
+    both(shard -> send(shard, events));
+    lossy.summarise();
+
+    for (int hour = 0; hour < 23; hour++) {
+      pass(HOUR);
+      long summarised = Evaluator.summarisedScans();
+      long start =
+          Times.parse(hour < 9 ? "2027-03-14T00:00:00-07:00" : "2027-03-15T00:00:00-06:00");
+      long sum = events.stream().filter(event -> event.time() >= start).mapToLong(Event::id).sum();
+      both(shard -> assertThat(served(shard, "spend@v1:daily", 0, now, now)).isEqualTo("" + sum));
+      assertThat(Evaluator.summarisedScans()).isGreaterThan(summarised);
+    }
+  }
+
   private void defineStreams() {
     both(shard -> shard.define(streams(false)));
     tableIds().forEach(id -> both(shard -> shard.submit(new Command.ReportHttpRows(id))));
@@ -206,31 +232,83 @@ class LosslessTwinTest extends Twins {
     }
   }
 
-  @Test
-  @KnownBug(failsWith = "at its old time")
-  void aChangeThatDatesAnEventBeforeAnErasureTakesItAway() {
-    open(0, Level.NEWEST);
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aChangeThatDatesARowBeforeAnErasureTakesItAway(int seed) {
+    open(seed, Level.NEWEST);
     maxFuture = HOUR;
     defineStreams();
     lossy.erase("borrower", 0);
     pass(DAY);
-    for (long time : List.of(now, START - DAY)) {
-      Row change =
-          new Row(2)
-              .entity(EntityKey.of(0))
-              .id("1")
-              .time(time)
-              .set(0, 900)
-              .provenance(Provenance.POSTED_NOW);
-      RowBatch rows =
-          RowBatch.builder(lossy.catalog().table("events").schema()).add(change).build();
-      both(shard -> shard.write("events", LoadState.STREAMED, rows));
-    }
+    boolean isView = random.nextBoolean();
+    Table table = lossy.catalog().table(isView ? "profile@v1" : "events");
+    boolean isPosted = !isView && random.nextBoolean();
+    for (int offset = 0; offset < 20; ) {
+      RowBatch.Builder rows = RowBatch.builder(table.schema());
+      for (int left = 1 + random.nextInt(3); left > 0; left--, offset++) {
+        String id = pick(List.of("1", "second"));
+        long time = (random.nextBoolean() ? now : START - DAY) - offset;
+        Provenance record =
+            new Provenance(
+                    isView ? Provenance.Kind.ROW : Provenance.Kind.CHANGE,
+                    1,
+                    0,
+                    0,
+                    offset,
+                    now,
+                    id.hashCode())
+                .judged(
+                    Provenance.Clock.TRUSTED,
+                    isView ? Provenance.KeyRole.ROW : Provenance.KeyRole.NONE)
+                .inTurn(true);
+        Row row =
+            new Row(2).entity(EntityKey.of(random.nextInt(3) / 2)).time(time).set(0, 1L << offset);
+        rows.add((isView ? row : row.id(id)).provenance(isPosted ? Provenance.POSTED_NOW : record));
+      }
+      ShardWrite write = ShardWrite.streamed(table.id(), rows.build(), List.of());
+      whole.write(write);
+      // A sender may not have heard of the erasure.
+      lossy.write(random.nextInt(4) == 0 ? write : logged(write));
+      if (random.nextInt(5) == 0) {
+        lossy.flush();
+      }
+      pass(MINUTE);
 
-    assertThat(shown(() -> whole.readWaiting(whole.plan("spend@v1:short"), 0))).isEqualTo("0");
-    assertThat(shown(() -> lossy.readWaiting(lossy.plan("spend@v1:short"), 0)))
-        .as("at its old time")
-        .isIn("0", MARKED);
+      String ref = isView ? "profile@v1:amount" : "spend@v1:hopping";
+      for (int entity = 0; entity < 2; entity++) {
+        // The row that has expired in the twin is erased.
+        assertThat(served(lossy, ref, entity, now, now).replace("expired", "missing"))
+            .as("%s of %d", ref, entity)
+            .isNotEqualTo(MARKED)
+            .isEqualTo(served(whole, ref, entity, now, now).replace("expired", "missing"));
+      }
+    }
+  }
+
+  @Test
+  void suchAChangePutsNoErasedKeyOrIdInTheLog() {
+    open(0, Level.NEWEST);
+    maxFuture = HOUR;
+    defineStreams();
+    EntityKey key = EntityKey.of("forgotten-key");
+    lossy.submit(Command.Erase.of(lossy.catalog().cluster(), "borrower", key, "asked", 0));
+    Table table = lossy.catalog().table("events");
+    Row change =
+        new Row(2).entity(key).id("forgotten-id").time(FIRST).provenance(Provenance.POSTED_NOW);
+    ShardWrite write =
+        ShardWrite.streamed(
+            table.id(), RowBatch.builder(table.schema()).add(change).build(), List.of());
+
+    lossy.write(logged(write));
+
+    assertThat(write.encode()).asString(ISO_8859_1).contains("forgotten");
+    assertThat(logged(write).encode()).asString(ISO_8859_1).doesNotContain("forgotten");
+    assertThat(lossy.store.hasStreamedRows(table.id())).isFalse();
+  }
+
+  private ShardWrite logged(ShardWrite write) {
+    return ShardWrite.decode(
+        write.without(lossy.catalog().erased(write.tableId()), Times.NEVER).encode());
   }
 
   private static void send(Shard shard, List<Event> rows) {

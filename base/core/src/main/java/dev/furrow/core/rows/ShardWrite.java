@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rejectMarks rows that put or retract {@link RejectMark}s
  * @param riders for other tables, each at most once
  * @param id null unless its sender may repeat it, with no offset to tell that by
+ * @param sealedChanges see {@link ErasedChanges}
  */
 public record ShardWrite(
     int tableId,
@@ -31,7 +32,8 @@ public record ShardWrite(
     @Nullable Replay replay,
     RowBatch rejectMarks,
     List<Rider> riders,
-    @Nullable WriteId id) {
+    @Nullable WriteId id,
+    RowBatch sealedChanges) {
   /** The progress of a stream that has no rows for the shard. */
   public record Rider(int tableId, List<Mark> marks) {}
 
@@ -43,6 +45,9 @@ public record ShardWrite(
    * @param notes rows of the table {@link TableSchema#REPLAYED_ID}
    */
   public record Replay(long readAt, RowBatch notes) {}
+
+  /** {@link #sealedChanges}, and then a write in any other version. */
+  private static final int WITH_SEALED = 33;
 
   /** An {@link #id}, and then a write in any other version. */
   private static final int WITH_ID = 32;
@@ -71,7 +76,18 @@ public record ShardWrite(
   }
 
   public ShardWrite(int tableId, long loadId, RowBatch rows, List<Mark> marks) {
-    this(tableId, loadId, rows, marks, Times.NEVER, 0, null, RowBatch.EMPTY, List.of(), null);
+    this(
+        tableId,
+        loadId,
+        rows,
+        marks,
+        Times.NEVER,
+        0,
+        null,
+        RowBatch.EMPTY,
+        List.of(),
+        null,
+        RowBatch.EMPTY);
   }
 
   public static ShardWrite streamed(int tableId, RowBatch rows, List<Mark> marks) {
@@ -84,12 +100,32 @@ public record ShardWrite(
 
   public ShardWrite withDeadline(long time) {
     return new ShardWrite(
-        tableId, loadId, rows, marks, time, fieldsKnown, replay, rejectMarks, riders, id);
+        tableId,
+        loadId,
+        rows,
+        marks,
+        time,
+        fieldsKnown,
+        replay,
+        rejectMarks,
+        riders,
+        id,
+        sealedChanges);
   }
 
   public ShardWrite withId(@Nullable WriteId given) {
     return new ShardWrite(
-        tableId, loadId, rows, marks, deadline, fieldsKnown, replay, rejectMarks, riders, given);
+        tableId,
+        loadId,
+        rows,
+        marks,
+        deadline,
+        fieldsKnown,
+        replay,
+        rejectMarks,
+        riders,
+        given,
+        sealedChanges);
   }
 
   /** For rows that were read by this definition. */
@@ -104,22 +140,53 @@ public record ShardWrite(
         replay,
         rejectMarks,
         riders,
-        id);
+        id,
+        sealedChanges);
   }
 
   public ShardWrite by(Replay writer) {
     return new ShardWrite(
-        tableId, loadId, rows, marks, deadline, fieldsKnown, writer, rejectMarks, riders, id);
+        tableId,
+        loadId,
+        rows,
+        marks,
+        deadline,
+        fieldsKnown,
+        writer,
+        rejectMarks,
+        riders,
+        id,
+        sealedChanges);
   }
 
   public ShardWrite marking(RowBatch changes) {
     return new ShardWrite(
-        tableId, loadId, rows, marks, deadline, fieldsKnown, replay, changes, riders, id);
+        tableId,
+        loadId,
+        rows,
+        marks,
+        deadline,
+        fieldsKnown,
+        replay,
+        changes,
+        riders,
+        id,
+        sealedChanges);
   }
 
   public ShardWrite carrying(List<Rider> others) {
     return new ShardWrite(
-        tableId, loadId, rows, marks, deadline, fieldsKnown, replay, rejectMarks, others, id);
+        tableId,
+        loadId,
+        rows,
+        marks,
+        deadline,
+        fieldsKnown,
+        replay,
+        rejectMarks,
+        others,
+        id,
+        sealedChanges);
   }
 
   /** A child's part of a write to its parent. Each child gets all marks, and all rejects. */
@@ -134,24 +201,30 @@ public record ShardWrite(
         replay == null ? null : new Replay(replay.readAt(), replay.notes().within(hashes)),
         rejectMarks.within(hashes),
         riders,
-        id);
+        id,
+        sealedChanges);
   }
 
   /** Its marks still advance. A load's rows stay, since they are counted when it is published. */
   public ShardWrite without(ErasedRows erased, long asOf) {
     return erased.isEmpty() || loadId != LoadState.STREAMED
         ? this
-        : new ShardWrite(
-            tableId,
-            loadId,
-            erased.without(rows, asOf),
-            marks,
-            deadline,
-            fieldsKnown,
-            replay,
-            rejectMarks,
-            riders,
-            id);
+        : with(new ErasedChanges(rows, sealedChanges).without(erased, asOf));
+  }
+
+  public ShardWrite with(ErasedChanges others) {
+    return new ShardWrite(
+        tableId,
+        loadId,
+        others.kept(),
+        marks,
+        deadline,
+        fieldsKnown,
+        replay,
+        rejectMarks,
+        riders,
+        id,
+        others.sealed());
   }
 
   /** What takes the place of a write that came too late. */
@@ -162,6 +235,9 @@ public record ShardWrite(
   public byte[] encode() {
     Bytes.Writer out =
         new Bytes.Writer(36 * (1 + marks.size() + riders.size()) + RowCodec.likelySize(rows));
+    if (sealedChanges.size() > 0) {
+      out.int8(WITH_SEALED).sized(sealedChanges.encode());
+    }
     if (id != null) {
       id.writeTo(out.int8(WITH_ID));
     }
@@ -196,7 +272,11 @@ public record ShardWrite(
 
   public static ShardWrite decode(byte[] bytes) {
     Bytes.Reader in = new Bytes.Reader(bytes);
-    boolean hasId = bytes.length > 0 && bytes[0] == WITH_ID;
+    RowBatch sealedChanges =
+        bytes.length > 0 && bytes[0] == WITH_SEALED
+            ? RowBatch.decode(in.expectVersion(WITH_SEALED, "a shard write").sized())
+            : RowBatch.EMPTY;
+    boolean hasId = in.remaining() > 0 && bytes[bytes.length - in.remaining()] == WITH_ID;
     WriteId id = hasId ? WriteId.readFrom(in.expectVersion(WITH_ID, "a shard write")) : null;
     int first = in.remaining() > 0 ? bytes[bytes.length - in.remaining()] : VERSION;
     int version = first >= FIRST_VERSION ? Math.min(first, VERSION) : VERSION;
@@ -223,7 +303,8 @@ public record ShardWrite(
         replay,
         rejectMarks,
         riders,
-        id);
+        id,
+        sealedChanges);
   }
 
   private static List<Mark> readMarks(int version, Bytes.Reader in) {

@@ -124,7 +124,7 @@ public final class LogApplier {
     lastAcceptedAt = acceptedAt;
     boolean stored =
         earlierAttempt(write, acceptedAt) instanceof EarlierAttempt.None
-            && store(acceptedAt, write.without(loads.erased(write.tableId()), acceptedAt));
+            && store(acceptedAt, unerased(write, acceptedAt));
     if (stored && write.id() instanceof WriteId id) {
       recent.add(id, acceptedAt);
     }
@@ -151,6 +151,16 @@ public final class LogApplier {
       }
     }
     return new EarlierAttempt.None();
+  }
+
+  private ShardWrite unerased(ShardWrite given, long acceptedAt) {
+    ShardWrite write = given.without(loads.erased(given.tableId()), acceptedAt);
+    if (write.sealedChanges().size() == 0) {
+      return write;
+    }
+    Table table = tables.getOrCreate(write.tableId());
+    return new SealedChanges(table, new Scans(table, health), Sight.at(acceptedAt, loads))
+        .open(write);
   }
 
   private boolean store(long acceptedAt, ShardWrite write) {

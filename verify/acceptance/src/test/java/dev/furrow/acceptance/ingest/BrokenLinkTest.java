@@ -176,7 +176,8 @@ class BrokenLinkTest {
                 null,
                 RowBatch.EMPTY,
                 List.of(),
-                null)
+                null,
+                RowBatch.EMPTY)
             .encode();
     String header = new String(expired, 0, 2 + Long.BYTES, ISO_8859_1);
     for (Cable cable : cluster.peerCables()) {
