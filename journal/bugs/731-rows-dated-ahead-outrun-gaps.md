@@ -18,8 +18,13 @@
 **Erasures** asked the shards for their newest event time before the entry, and missed a row that came meanwhile. Marking all of `max_future` was tried, and kept a borrower who came back at once degraded.
 Now the entry marks all of it, the shards are asked afterwards, and a second entry lessens the mark from its own instant on. A crash between the two only leaves more marked.
 
-**Left.** A restore opens no gap in a Kafka table whose very first HTTP rows came after the backup. Until the restore is confirmed, all values are marked.
+**A Kafka table whose first HTTP rows came after the backup** got no gap. Now a restore takes that fact from the archive's later catalogs, as it does erasures. Without an archive, the table's next post opens the gap, as accepted.
+A gap in every Kafka table was weighed, and would mark each restore of a cluster that never posted.
 
-**Tests.** `LosslessTwinTest`, `RestoreGapTest` and `KafkaGapsTest`. The fault workload now closes a gap after its load, as the guide says.
+**What can't be known.** A folder is the same whether or not rows were posted after it. If there is no archive and nobody posts again, only the operator's confirmation covers them, as it does for later loads.
+
+The reader's end of a lost range and the erased backlog still used today's `max_future` by themselves. They ask `LostTimes` now, which has the greatest that it ever was.
+
+**Tests.** `LosslessTwinTest`, `PostsAfterBackupTest`, `RestoreGapTest` and `KafkaGapsTest`. The fault workload now closes a gap after its load, as the guide says.
 
 **Cost.** After a load of just the gap's range, values stay `degraded` until the next hour is loaded too, or the gap is closed.

@@ -8,6 +8,7 @@ import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.SignOnDefinition;
 import dev.furrow.catalog.access.Token;
+import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
     for (Catalog later : Stream.concat(Stream.of(own), served.stream()).toList()) {
       Catalog amended = restored.with(all);
       all.addAll(revocations(amended, later));
+      all.addAll(firstPosts(amended, later));
       if (hasNewReaders(later)) {
         all.addAll(restrictions(amended, later));
       }
@@ -72,11 +74,22 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
   /** Whether {@link #applied} reads what a change sets. Each of these stands without the others. */
   public static boolean restsOn(Change change) {
     return change instanceof Change.PutToken
+        || (change instanceof Change.PutTable(var table) && table.httpBesideKafka())
         || change instanceof Change.PutReaders
         || change instanceof Change.AddErasure
         || change instanceof Change.PutSignOn
         || (change instanceof Change.AddAudit(var entry)
             && entry.subject().equals(SignOnDefinition.SUBJECT));
+  }
+
+  /** The restore then opens a gap in the Kafka tables that were posted rows only later. */
+  private static List<Change> firstPosts(Catalog restored, Catalog later) {
+    return restored.tables().stream()
+        .filter(table -> table.kafka() != null && !table.takesHttpRows())
+        .filter(
+            table -> later.findTable(table.name()) instanceof Table since && since.takesHttpRows())
+        .<Change>map(table -> new Change.PutTable(table.withHttpBesideKafka()))
+        .toList();
   }
 
   private static List<Change> revocations(Catalog restored, Catalog later) {

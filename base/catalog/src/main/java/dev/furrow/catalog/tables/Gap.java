@@ -27,6 +27,9 @@ public record Gap(
   /** How the key starts of a gap that marks every entity because of a few that are unknown. */
   public static final String UNTRACED = "untraced ";
 
+  /** Begins the key of a restore's gap in a table that was known to take posts only later. */
+  public static final String POSTED_SINCE = "posted since restore ";
+
   /** The same where a view has each row's last version, and lacks only those before it. */
   public static final String THINNED = UNTRACED + "thinned ";
 
@@ -135,7 +138,7 @@ public record Gap(
 
   /** Whether a gap starts accepted, and stays so as it grows. */
   public static boolean isDoubt(Cause cause, String key) {
-    return cause.isDoubt() || key.startsWith(UNTRACED);
+    return cause.isDoubt() || key.startsWith(UNTRACED) || key.startsWith(POSTED_SINCE);
   }
 
   public long openedAt() {

@@ -2,6 +2,7 @@ package dev.furrow.catalog.tables;
 
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import java.util.Objects;
 
 /** How a row may be dated that was lost, rejected or erased unseen. */
 public final class LostTimes {
@@ -21,6 +22,12 @@ public final class LostTimes {
     return table.kind() == Table.Kind.STORED_VIEW
         ? YEAR_ONE
         : Math.max(Math.max(YEAR_ONE, table.origin()), history.start(now));
+  }
+
+  /** Those of the rows that were posted to a stream at some acceptance times, up to their end. */
+  public static TimeRange ofPosts(Table table, TimeRange lost) {
+    long claimed = Math.max(Objects.requireNonNull(table.stream()).completeFrom(), table.origin());
+    return new TimeRange(Math.min(claimed, lost.from()), lost.to());
   }
 
   /** The last event time of a row that was sent to a table by a time. */

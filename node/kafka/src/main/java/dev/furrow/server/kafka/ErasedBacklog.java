@@ -1,6 +1,8 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.tables.LostTimes;
+import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
@@ -25,14 +27,16 @@ final class ErasedBacklog {
     if (isKnown && written > catalog.restores().all().getLast().confirmedAt()) {
       return false;
     }
-    long lead = Times.of(catalog.table(tableId).schema().maxFuture());
+    Table table = catalog.table(tableId);
     ErasedRows erased = catalog.erased(tableId);
     return catalog.restores().all().stream()
         .anyMatch(
             restore -> {
               long erasedAt = erased.erasedAt(row.entityKey(), restore.confirmedAt());
               return erasedAt > restore.backupAsOf()
-                  && (isKnown ? written <= erasedAt : row.eventTime() - erasedAt <= lead);
+                  && (isKnown
+                      ? written <= erasedAt
+                      : row.eventTime() <= LostTimes.lastDated(table, erasedAt));
             });
   }
 }

@@ -120,14 +120,14 @@ final class LossRecorder {
       return Math.min(now, assignment.kafka().startTime(table.createdAt()));
     }
     long written = Math.min(now, writtenBefore(loss));
-    long slack = Math.max(LEAST_SLACK, Times.of(table.schema().maxFuture()));
+    long lastDated = Math.max(written + LEAST_SLACK, LostTimes.lastDated(table, written));
     // A new table on an old topic, complete from its first apply, has lost nothing that it claims.
     boolean beforeTheTable =
         loss.watermark() == Times.BEGINNING
             && (loss.cause() == Gap.Cause.RETENTION || loss.cause() == Gap.Cause.COMPACTION)
             && (written <= table.createdAt()
                 || (loss.writtenBefore() == Times.NEVER && now < table.createdAt() + MOMENT));
-    return Math.min(written + slack, beforeTheTable ? table.createdAt() : now);
+    return Math.min(lastDated, beforeTheTable ? table.createdAt() : now);
   }
 
   /** A time from before the watermark is evidently from a wrong clock. */
