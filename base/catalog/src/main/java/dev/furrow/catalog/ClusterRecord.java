@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param stampedFrom when release 0.3.0 took over from an early build of it, which had the same
  *     level but gave deletions no stamps. {@link Times#NEVER} in any other cluster.
  * @param lostNumbers absent until a restore or recovery
+ * @param outages from one entry to the next, wherever they are far apart; from level 5 on
  */
 public record ClusterRecord(
     String id,
@@ -30,9 +31,11 @@ public record ClusterRecord(
     ClockHistory clock,
     @JsonAlias("upgraded_at") Levels levels,
     @Micros long stampedFrom,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LostNumbers lostNumbers) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LostNumbers lostNumbers,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TimeRange> outages) {
   public ClusterRecord {
     lost = lost == null ? List.of() : List.copyOf(lost);
+    outages = outages == null ? List.of() : List.copyOf(outages);
     clock = clock == null ? ClockHistory.NONE : clock;
     levels = levels == null ? Levels.FIRST : levels;
     stampedFrom = stampedFrom > levels.beganAt(Level.V0_3) ? stampedFrom : Times.NEVER;
@@ -40,20 +43,36 @@ public record ClusterRecord(
 
   public ClusterRecord withClock(ClockHistory changed) {
     return new ClusterRecord(
-        id, shards, copies, createdAt, lost, changed, levels, stampedFrom, lostNumbers);
+        id, shards, copies, createdAt, lost, changed, levels, stampedFrom, lostNumbers, outages);
   }
 
   public ClusterRecord without(TimeRange forgotten) {
     List<TimeRange> all = Stream.concat(lost.stream(), Stream.of(forgotten)).toList();
     return new ClusterRecord(
-        id, shards, copies, createdAt, all, clock, levels, stampedFrom, lostNumbers);
+        id, shards, copies, createdAt, all, clock, levels, stampedFrom, lostNumbers, outages);
+  }
+
+  public ClusterRecord withOutage(TimeRange outage) {
+    List<TimeRange> all = Stream.concat(outages.stream(), Stream.of(outage)).toList();
+    return new ClusterRecord(
+        id, shards, copies, createdAt, lost, clock, levels, stampedFrom, lostNumbers, all);
+  }
+
+  /** For how long it had been down at an acceptance time; 0 if it was up. */
+  public long downFor(long asOf) {
+    for (int i = outages.size() - 1; i >= 0 && asOf < outages.get(i).to(); i--) {
+      if (asOf >= outages.get(i).from()) {
+        return asOf - outages.get(i).from();
+      }
+    }
+    return 0;
   }
 
   /** Gives up every number that the lost times may have used. */
   public ClusterRecord withoutLostNumbers(boolean ofNewModels, List<String> gated) {
     LostNumbers numbers = LostNumbers.in(lost, ofNewModels, gated);
     return new ClusterRecord(
-        id, shards, copies, createdAt, lost, clock, levels, stampedFrom, numbers);
+        id, shards, copies, createdAt, lost, clock, levels, stampedFrom, numbers, outages);
   }
 
   /** The id, version or epoch that follows {@code last}. */
@@ -71,7 +90,8 @@ public record ClusterRecord(
         clock,
         levels.raisedTo(level, time),
         stampedFrom,
-        lostNumbers);
+        lostNumbers,
+        outages);
   }
 
   /** The level whose formats are written now. */

@@ -46,7 +46,8 @@ final class ClusterRules {
             ClockHistory.NONE,
             deliberation.since(Level.V0_3) ? Levels.from(deliberation.level()) : Levels.FIRST,
             Times.NEVER,
-            null),
+            null,
+            List.of()),
         Token.FIRST_ADMINISTRATOR);
     return deliberation.done();
   }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A command for the leader to decide.
  *
  * @param level the newest that its decider knows; lower only in {@link ReleasedEntries}
+ * @param isTimed whether a real clock has stamped it, and a tick would have come every moment
  */
 public record Proposal(
     long proposedTime,
@@ -17,7 +18,8 @@ public record Proposal(
     @Nullable String idempotencyKey,
     Command command,
     Level level,
-    Validity validity) {
+    Validity validity,
+    boolean isTimed) {
 
   private record Sent(
       long proposedTime,
@@ -34,6 +36,16 @@ public record Proposal(
       Command command,
       Level level) {
     this(proposedTime, actor, idempotencyKey, command, level, Validity.UNLIMITED);
+  }
+
+  public Proposal(
+      long proposedTime,
+      Actor actor,
+      @Nullable String idempotencyKey,
+      Command command,
+      Level level,
+      Validity validity) {
+    this(proposedTime, actor, idempotencyKey, command, level, validity, false);
   }
 
   public Proposal(

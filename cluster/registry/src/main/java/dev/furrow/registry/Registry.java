@@ -2,10 +2,13 @@ package dev.furrow.registry;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
+import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.Cut;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Level;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Registry {
   private static final int SNAPSHOT_FORMAT = 1;
+
+  /** No model minds a lag of 5 s, which takes half as long on a timeline that runs slow. */
+  private static final long LEAST_OUTAGE = 5 * Times.SECOND / ClockHistory.SLOWDOWN;
 
   private final CutLedger cuts;
   private final RememberedResults remembered;
@@ -79,7 +85,10 @@ public final class Registry {
     Command command = entry.command();
     long at = Math.max(entry.proposedTime(), time + 1);
     Level level = levelFor(catalog, entry.level());
-    List<Change> opening = Migrations.opening(catalog, at, level);
+    List<Change> opening =
+        entry.isTimed() && endsOutage(at)
+            ? List.of(new Change.PutCluster(catalog.cluster().withOutage(new TimeRange(time, at))))
+            : Migrations.opening(catalog, at, level);
     Deliberation deliberation = new Deliberation(catalog.with(opening), at, entry.actor(), level);
     RememberedResults.Request request =
         RememberedResults.Request.of(entry.actor(), entry.idempotencyKey(), command, level);
@@ -108,6 +117,12 @@ public final class Registry {
     } catch (RuntimeException e) {
       return conclude.apply(Rules.undecidable(deliberation, command, e));
     }
+  }
+
+  private boolean endsOutage(long at) {
+    return at - time > LEAST_OUTAGE
+        && catalog.created()
+        && catalog.cluster().level().isAtLeast(Level.V0_5);
   }
 
   /** A release keeps to the cluster's level until that is raised, so that it can be taken back. */

@@ -61,7 +61,8 @@ final class RestoreRules {
             command.origin().clock(),
             command.origin().levels(),
             command.origin().stampedFrom(),
-            null);
+            null,
+            command.origin().outages());
     if (deliberation.since(Level.V0_4)) {
       cluster = cluster.withoutLostNumbers(/* ofNewModels= */ true, List.of());
     } else if (command.thorough()) {
@@ -174,7 +175,7 @@ final class RestoreRules {
         TimeRange range =
             command.thorough()
                 ? anyRowsTime(deliberation.catalog.history(table.id()), lost)
-                : atRisk(table, lost);
+                : LostTimes.ofPosts(table, lost);
         var first = accepted(deliberation, range, lost, detail, command.reason());
         String key = "recovery " + lost.to();
         deliberation.change(
@@ -232,7 +233,7 @@ final class RestoreRules {
             table,
             "restore " + lost.to(),
             Gap.Cause.RESTORE,
-            deliberation.since(Level.V0_3) ? atRisk(table, lost) : lost,
+            deliberation.since(Level.V0_3) ? LostTimes.ofPosts(table, lost) : lost,
             lost.from() - 1,
             detail);
       }
@@ -242,11 +243,6 @@ final class RestoreRules {
   /** The default only allows for wrong clocks. */
   private static boolean expectsRowsAhead(Table table) {
     return table.schema().maxFuture().compareTo(TableSchema.DEFAULT_MAX_FUTURE) > 0;
-  }
-
-  private static TimeRange atRisk(Table table, TimeRange lost) {
-    long claimed = Math.max(Objects.requireNonNull(table.stream()).completeFrom(), table.origin());
-    return new TimeRange(Math.min(claimed, lost.from()), lost.to());
   }
 
   private static String unusedAdministratorName(Deliberation deliberation) {

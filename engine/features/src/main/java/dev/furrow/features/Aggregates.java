@@ -81,7 +81,7 @@ final class Aggregates {
   }
 
   /** Sets those that have a mode. Returns whether it met a row that is sure to be visible. */
-  boolean read(Read read, Sight sight, byte mode) {
+  boolean read(Read read, long knownAt, Sight sight, byte mode) {
     metARow = false;
     for (int index = 0; index < scans.size(); index++) {
       Plan.Scan scan = scans.get(index);
@@ -94,7 +94,7 @@ final class Aggregates {
             && (summary == null || !foldSummary(summary, stretch, read, sight))) {
           foldRows(stretch, read, sight);
         }
-        markIncomplete(stretch, read, sight);
+        markIncomplete(stretch, read, knownAt, sight);
         requireStillStored(stretch, read);
       }
     }
@@ -246,12 +246,13 @@ final class Aggregates {
    * Marks the aggregates in whose windows a batch, or an earlier release, kept a change feed from
    * moving an event, or that reach back to an erasure.
    */
-  private void markIncomplete(Stretch of, Read read, Sight sight) {
+  private void markIncomplete(Stretch of, Read read, long knownAt, Sight sight) {
     int tableId = of.scan.tableId();
     long moved =
         Math.max(
             reader.newestMoved(read.store(), tableId, read.entity(), of.start, of.end + 1, sight),
-            UpgradeRules.newestDoubled(tableId, of.start, of.end + 1, read, reader, sight));
+            UpgradeRules.newestDoubled(
+                tableId, of.start, of.end + 1, read, reader, sight, knownAt));
     long newest = Math.max(moved, read.erasedThrough(sight.acceptedBy()));
     int[] indexes = of.scan.indexes();
     for (int i = 0; newest != Times.BEGINNING && i < indexes.length; i++) {

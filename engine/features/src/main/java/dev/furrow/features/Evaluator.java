@@ -186,9 +186,12 @@ public final class Evaluator {
 
   private Values finish(Read read, Availability availability, Sight served, long snapshot) {
     long asOf = served.acceptedBy();
+    long markedBy = UpgradeRules.rejectsMarkedBy(read.catalog(), asOf, snapshot);
+    Sight ofMarks = markedBy == asOf ? served : Sight.at(markedBy, served.loads());
     if (RejectEffect.isPossible(
-        reader, read.store(), read.entity(), availability, read.time(), served)) {
-      RejectEffect effect = new RejectEffect(reader, read.store(), read.entity(), read.time());
+        reader, read.store(), read.entity(), availability, read.time(), ofMarks)) {
+      RejectEffect effect =
+          new RejectEffect(reader, read.store(), read.entity(), read.time(), ofMarks);
       markRejects(availability, read.catalog(), effect, asOf, snapshot);
     }
     availability.suspects(read.catalog()).mark(values, asOf);
@@ -324,7 +327,7 @@ public final class Evaluator {
   /** Reads the values that have the given mode, by the rules of an instant. */
   private void readTables(Read read, long knownAt, Sight sight, byte mode) {
     metARow |= stored.read(read, UpgradeRules.of(read.catalog().cluster(), knownAt), sight, mode);
-    metARow |= aggregates.read(read, sight, mode);
+    metARow |= aggregates.read(read, knownAt, sight, mode);
   }
 
   /** How often, in this process, a source's aggregates came from a summary. */

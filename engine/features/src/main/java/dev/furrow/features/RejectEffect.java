@@ -27,9 +27,14 @@ final class RejectEffect {
   private final ShardStore store;
   private final EntityKey entity;
   private final long time;
+
+  /** See {@link UpgradeRules#rejectsMarkedBy}. */
+  private final Sight ofMarks;
+
   private final Map<Question, Boolean> answers = new HashMap<>();
 
-  RejectEffect(StoreReader reader, ShardStore store, EntityKey entity, long time) {
+  RejectEffect(StoreReader reader, ShardStore store, EntityKey entity, long time, Sight ofMarks) {
+    this.ofMarks = ofMarks;
     this.reader = reader;
     this.store = store;
     this.entity = entity;
@@ -73,10 +78,11 @@ final class RejectEffect {
         store,
         entity,
         question.reach(),
-        sight,
+        ofMarks,
         mark ->
             mark.tableId() == question.tableId()
                 && !ErasedRows.covers(erasedAt, mark.latest(), mark.acceptedAt())
+                && Math.min(mark.writtenAt(), mark.acceptedAt()) <= sight.acceptedBy()
                 && matters.test(mark));
   }
 

@@ -1,6 +1,8 @@
 package dev.furrow.features;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClusterRecord;
+import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
@@ -70,11 +72,29 @@ record UpgradeRules(
                 found, before, true, read.store(), id, read.entity(), read.time(), sight));
   }
 
-  /** See {@link StoreReader#newestDoubled}. */
+  /**
+   * The instant whose marks stand for the rejects that an instant had. Those from before release
+   * 0.4.0 were marked only after the upgrade.
+   */
+  static long rejectsMarkedBy(Catalog catalog, long asOf, long knownAt) {
+    if (asOf == knownAt
+        || catalog.cluster().follows(Level.V0_4, asOf)
+        || !catalog.cluster().follows(Level.V0_5, knownAt)) {
+      return asOf;
+    }
+    return catalog.gaps().stream()
+        .filter(gap -> gap.cause() == Gap.Cause.UPGRADE)
+        .mapToLong(gap -> Math.min(gap.closedAt(), knownAt))
+        .reduce(asOf, Math::max);
+  }
+
+  /** See {@link StoreReader#newestDoubled}. A new snapshot also asks of earlier instants. */
   static long newestDoubled(
-      int tableId, long from, long to, Read read, StoreReader reader, Sight sight) {
+      int tableId, long from, long to, Read read, StoreReader reader, Sight sight, long knownAt) {
     long upgradedAt = read.catalog().upgradeOf(tableId);
-    return sight.acceptedBy() >= upgradedAt
+    return knownAt >= upgradedAt
+            && (sight.acceptedBy() >= upgradedAt
+                || read.catalog().cluster().follows(Level.V0_5, knownAt))
             && from <= upgradedAt + Times.of(read.catalog().table(tableId).greatestMaxFuture())
             && !read.catalog().table(tableId).isPlainAt(sight.acceptedBy())
         ? reader.newestDoubled(

@@ -19,6 +19,7 @@ import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
@@ -602,6 +603,44 @@ class WholeOrMarkedTest {
     assertThat(read("a@v1:sum", 1).apply(loaded)).isEqualTo("120");
     assertThat(read("a@v1:sum", 1).apply(known)).isEqualTo("220 degraded");
     assertThat(train("a@v1:sum", known).apply(loaded)).isEqualTo("220 degraded");
+  }
+
+  @Test
+  void aNewSnapshotMarksItForALabelFromBeforeTheUpgradeToo() {
+    sourceOfRelease030();
+    long once = shard.stream("s", row(1, -5, "a", 100));
+    long twice = shard.stream("s", row(1, -4, "a", 120));
+    long oldSnapshot = shard.upgrade();
+    Twins.finishUpgrade(shard);
+
+    assertThat(train("a@v1:sum", twice).apply(shard.now())).isEqualTo("220 degraded");
+    assertThat(train("a@v1:sum", twice).apply(oldSnapshot)).isEqualTo("220");
+    assertThat(train("a@v1:sum", once).apply(shard.now())).isEqualTo("100");
+    assertThat(read("a@v1:sum", 1).apply(twice)).isEqualTo("220");
+  }
+
+  @Test
+  void andARowThatRelease030HadRejectedByThen() {
+    shard.upgradeTo(Level.V0_3);
+    shard.define(
+        sourceWith("a").replace("fields:", "kafka: {brokers: 'localhost:1', topic: t}, fields:"));
+    sum("a");
+    long before = shard.stream("s", row(1, -5, "a", 100));
+    long rejected = shard.advanceTo(before + Times.HOUR);
+    shard.upgradeTo(Level.V0_4);
+    int table = shard.catalog().table("s").id();
+    EntityKey entity = EntityKey.of(1);
+    long time = Shard.START - 4 * Times.DAY;
+    shard.mark(
+        new RejectMark(table, entity, 1, time, time, false, null, rejected, Times.NEVER, null)
+            .toRow());
+    long oldSnapshot = shard.upgrade();
+    shard.mark(RejectMark.retraction(entity, time, 1));
+    Twins.finishUpgrade(shard);
+
+    assertThat(train("a@v1:sum", rejected).apply(shard.now())).isEqualTo("100 degraded");
+    assertThat(train("a@v1:sum", rejected).apply(oldSnapshot)).isEqualTo("100");
+    assertThat(train("a@v1:sum", before).apply(shard.now())).isEqualTo("100");
   }
 
   @Test

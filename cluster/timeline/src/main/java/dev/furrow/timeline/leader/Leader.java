@@ -90,7 +90,7 @@ final class Leader {
     this.term = term;
     timekeeper = new Timekeeper(node, group, state);
     pipeline = new Pipeline(state, term, group::propose, loop);
-    proposer = new Proposer(pipeline, timekeeper.clock());
+    proposer = new Proposer(pipeline, timekeeper.clock(), node.settings().isSimulated());
     fanout = new Fanout(state, node.peers(), () -> loop.execute(this::tickSoon), onRefuted);
     ticker = new Ticker(state, roster, proposer, fanout, loop, node.settings().tick());
     placer =

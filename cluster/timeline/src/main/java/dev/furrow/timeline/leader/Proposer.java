@@ -21,9 +21,11 @@ final class Proposer {
 
   private final Pipeline pipeline;
   private final EntryClock clock;
+  private final boolean isSimulated;
   private @Nullable Command first;
 
-  Proposer(Pipeline pipeline, EntryClock clock) {
+  Proposer(Pipeline pipeline, EntryClock clock, boolean isSimulated) {
+    this.isSimulated = isSimulated;
     this.pipeline = pipeline;
     this.clock = clock;
   }
@@ -56,7 +58,8 @@ final class Proposer {
     }
     long time = clock.next(System.nanoTime() / 1_000);
     try {
-      return pipeline.add(new Proposal(time, actor, key, command, Level.NEWEST, validity));
+      return pipeline.add(
+          new Proposal(time, actor, key, command, Level.NEWEST, validity, !isSimulated));
     } catch (RuntimeException e) {
       // A rule's failure is a refusal, so this is a migration's. The log stays as it was.
       LOG.error("The registry can't begin this release's level", e);

@@ -211,6 +211,8 @@ public final class Feeds {
       long time,
       long snapshot) {
     Lag worst = ofClocks(catalog, time);
+    // No feed could deliver meanwhile, whatever its watermark claims.
+    long down = catalog.cluster().clock().realLag(catalog.cluster().downFor(time), time);
     boolean upgraded = catalog.cluster().follows(Level.V0_3, snapshot);
     for (int feed = 0; feed < tableIds.length; feed++) {
       TableHistory history = catalog.history(tableIds[feed]);
@@ -229,6 +231,13 @@ public final class Feeds {
                 ofOtherPartitions(
                     catalog, served, store.keptWatermarks(), watermark, time, snapshot));
         worst = worst.worse(judge(catalog, feed, served, age, time, snapshot));
+      }
+      if (down > 0
+          && (evaluator.tookAsServed(tableIds[feed])
+              || !history.simulated(time, snapshot).loaded().contains(time))) {
+        worst =
+            worst.worse(
+                new Lag(history.table().name(), down, false, 0, history.table().name(), down));
       }
       if (evaluator.tookSimulated(tableIds[feed])) {
         Extent simulated = history.simulated(time, snapshot);

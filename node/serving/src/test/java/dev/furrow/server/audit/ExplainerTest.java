@@ -39,7 +39,8 @@ class ExplainerTest {
             ClockHistory.NONE,
             Levels.from(Level.NEWEST),
             Times.NEVER,
-            null);
+            null,
+            List.of());
     Catalog catalog =
         Catalog.EMPTY.with(
             List.of(new Change.PutCluster(cluster), new Change.AddModelVersion(version)));

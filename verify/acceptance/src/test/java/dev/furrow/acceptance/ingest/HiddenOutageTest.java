@@ -8,7 +8,6 @@ import dev.furrow.client.Score;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -25,7 +24,6 @@ class HiddenOutageTest {
   private static final Duration OUTAGE = Duration.ofSeconds(5);
 
   @Test
-  @KnownBug(failsWith = "stale rows")
   void aTrainingRowFromAnOutageIsStale() throws InterruptedException {
     try (Accounts accounts = new Accounts(CLUSTER, "posted", "watermark: caught_up")) {
       long before = accounts.now();
@@ -35,7 +33,17 @@ class HiddenOutageTest {
       long during = before + Times.of(OUTAGE) + Times.SECOND;
       Accounts.eventually().until(() -> accounts.now() > during);
 
-      CLUSTER.cli().write("labels.csv", "borrower,event_time\n1," + Times.format(during) + "\n");
+      CLUSTER
+          .cli()
+          .write(
+              "labels.csv",
+              "borrower,event_time\n1,"
+                  + Times.format(during)
+                  + "\n1,"
+                  + Times.format(before)
+                  + "\n1,"
+                  + Times.format(accounts.now())
+                  + "\n");
       JsonNode set =
           CLUSTER
               .cli()
