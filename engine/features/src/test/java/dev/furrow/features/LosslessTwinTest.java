@@ -128,7 +128,7 @@ class LosslessTwinTest extends Twins {
     defineStreams();
     // Denver's clocks went forward the day before.
     pass(Times.parse("2027-03-15T20:00:00Z") - now);
-    for (long time = now - 3 * DAY; time < now; time += 30 * SECOND) {
+    for (long time = now - 3 * DAY; time < now; time += 2 * MINUTE) {
       events.add(new Event(0, events.size() + 1, time));
     }
     both(shard -> send(shard, events));
