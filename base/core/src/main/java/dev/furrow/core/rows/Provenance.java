@@ -203,6 +203,11 @@ public record Provenance(
     return role == KeyRole.SHARED && isOfSource();
   }
 
+  public Provenance writtenFrom(long time) {
+    return new Provenance(
+        kind, topic, partition, epoch, offset, time, key, clock, role, isInTurn, isPartial);
+  }
+
   public Provenance partial() {
     return new Provenance(
         kind, topic, partition, epoch, offset, writtenAt, key, clock, role, isInTurn, true);

@@ -81,11 +81,13 @@ public final class MovedRows {
         if (time >= from && time > newest && slice.isLive(row)) {
           long notedAt = slice.acceptedAt(row);
           RowId id = RowId.of(slice.block().columns(), row);
+          long earliest = slice.block().value(0, row) == 0 ? time : slice.block().value(0, row);
           boolean isSettled =
               table
                       .loads(sight.loads())
                       .ownersOf(time, sight.acceptedBy())
-                      .anyMatch(load -> load.publishedAt() > notedAt)
+                      .anyMatch(
+                          load -> load.publishedAt() > notedAt && load.range().from() <= earliest)
                   || (loadOf(table, entity, time, id, sight) instanceof Long load
                       && load != LoadState.STREAMED);
           newest = isSettled ? newest : time;

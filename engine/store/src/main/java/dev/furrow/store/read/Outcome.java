@@ -138,7 +138,9 @@ final class Outcome {
         held.put(put.time(), key.hash());
         heldAt.computeIfAbsent(key.hash(), _ -> new ArrayList<>(1)).add(put.time());
       }
-    } else if (put.key() == null || put.key().role() == Provenance.KeyRole.NONE) {
+    } else if (version != null
+        && version.isRetraction()
+        && (put.key() == null || put.key().role() == Provenance.KeyRole.NONE)) {
       held.remove(put.time());
     }
     if (version != null

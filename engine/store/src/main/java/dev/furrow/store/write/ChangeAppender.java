@@ -73,7 +73,9 @@ final class ChangeAppender {
 
     void add(Note note) {
       times.add(note.time());
-      (note.provenance().kind() == Kind.RETRACTION ? retractionsAt(note.time()) : changes)
+      (note.provenance().kind() == Kind.RETRACTION || note.provenance().isOfPlainSource()
+              ? retractionsAt(note.time())
+              : changes)
           .add(note);
     }
   }
@@ -161,7 +163,9 @@ final class ChangeAppender {
       return;
     }
     if (note.provenance().isOfPlainSource()) {
-      deletePlain(row, note, event);
+      if (againstRetractions != Verdict.OVERTAKEN) {
+        deletePlain(row, note, event);
+      }
       return;
     }
     boolean isChange = note.provenance().kind() == Kind.CHANGE;

@@ -95,6 +95,11 @@ final class NotedWrite {
     note(Companion.DOUBTED, row, time, 0);
   }
 
+  /** One that only a load which also owns an earlier time settles. */
+  void doubt(int row, long time, long earlierTime) {
+    note(Companion.DOUBTED, row, time, earlierTime);
+  }
+
   /** Ends any earlier note of one cell. */
   void endNote(Companion kind, int row, long time) {
     builder(kind, 1).add(identity(row, time, 1).retract());

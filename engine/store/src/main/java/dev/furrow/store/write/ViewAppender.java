@@ -188,15 +188,16 @@ final class ViewAppender {
   private void judgeReturns(int row, Note note, History history, boolean isLastOfKey) {
     Keyed key = history.keyOf(note);
     if (note.provenance().isDeletion()) {
-      if (key.standing.headMap(note.time()).values().stream().anyMatch(note::isUntimedBeside)) {
-        write.doubt(row, note.time());
-      }
+      key.standing.headMap(note.time()).values().stream()
+          .filter(note::isUntimedBeside)
+          .findFirst()
+          .ifPresent(first -> write.doubt(row, note.time(), first.time()));
       return;
     }
     for (Note deletion : key.deletions) {
       long time = deletion.time();
       if (time > note.time() && deletion.isUntimedBeside(note)) {
-        write.doubt(row, time);
+        write.doubt(row, time, note.time());
       } else if (time > note.time()
           && isLastOfKey
           && write.has(Companion.DOUBTED)

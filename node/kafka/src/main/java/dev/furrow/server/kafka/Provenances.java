@@ -11,6 +11,7 @@ import dev.furrow.core.rows.Provenance.KeyRole;
 import dev.furrow.core.rows.Provenance.Kind;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.Stamp;
+import dev.furrow.server.node.Watermarks;
 import java.nio.ByteBuffer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -69,6 +70,12 @@ final class Provenances {
       Assignment assignment, Provenance record, long timestamp, long rowTime, Form form) {
     if (!assignment.level().isAtLeast(Level.V0_5) || record.topic() == Provenance.UNKNOWN_TOPIC) {
       return record;
+    }
+    if (form == Form.ROW
+        && Math.min(timestamp, rowTime) > record.writtenAt() + Watermarks.CLOCK_SKEW) {
+      // Its timestamp is yet to come, so only its row's date says how long it may have waited.
+      long allowedAt = rowTime - Times.of(assignment.table().greatestMaxFuture());
+      record = record.writtenFrom(Math.min(record.writtenAt(), allowedAt));
     }
     boolean isTrusted =
         timestamp == record.writtenAt()

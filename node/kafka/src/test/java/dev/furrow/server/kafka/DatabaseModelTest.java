@@ -74,14 +74,10 @@ class DatabaseModelTest {
   @ParameterizedTest
   @EnumSource
   void eachValueIsTheDatabasesOrIsMarked(Writers writers, @TempDir Path folder) {
-    String[] seeds =
-        System.getenv()
-            .getOrDefault("FURROW_SEEDS", writers == Writers.CONNECTOR ? "1-400" : "1-100")
-            .split("-", -1);
     List<String> failures = new ArrayList<>();
     String shortest = "";
     int unmarkable = 0;
-    for (int seed = Integer.parseInt(seeds[0]); seed <= Integer.parseInt(seeds[1]); seed++) {
+    for (int seed : seeds(writers).toArray()) {
       Story story = new Story(folder.resolve("" + seed), seed, writers);
       try (story) {
         story.play();
@@ -100,6 +96,17 @@ class DatabaseModelTest {
             failures.size(), shortest, String.join("\n", failures))
         .isEmpty();
     assertThat(unmarkable).as("stories that must end with no mark").isPositive();
+  }
+
+  private static IntStream seeds(Writers writers) {
+    if (System.getenv("FURROW_SEEDS") instanceof String range) {
+      String[] ends = range.split("-", -1);
+      return IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[1]));
+    }
+    IntStream haveFoundBugs = IntStream.of(114, 338, 472, 920, 4980);
+    return IntStream.concat(
+            IntStream.rangeClosed(1, writers == Writers.CONNECTOR ? 400 : 100), haveFoundBugs)
+        .distinct();
   }
 
   /** One database, its connector and topic, and what befalls them. */
@@ -124,6 +131,7 @@ class DatabaseModelTest {
     private final boolean posts;
     private final boolean truncates;
     private boolean wasTruncated;
+    private int firstRepeatable;
     private boolean isMended;
 
     Story(Path folder, int seed, Writers writers) {
@@ -217,7 +225,7 @@ class DatabaseModelTest {
     private void truncate() {
       diary.add("truncated");
       database.clear();
-      changes.clear();
+      firstRepeatable = changes.size();
       wasTruncated = true;
       topic.send("", connector.truncation(), node.now());
     }
@@ -310,7 +318,8 @@ class DatabaseModelTest {
         // A connector that restarts goes back to its last saved position.
         case REPEATS ->
             changes
-                .subList(Math.max(0, changes.size() - random.nextInt(6)), changes.size())
+                .subList(
+                    Math.max(firstRepeatable, changes.size() - random.nextInt(6)), changes.size())
                 .forEach(this::send);
         default -> {}
       }
@@ -328,6 +337,11 @@ class DatabaseModelTest {
               && connector.form() == Debezium.Form.PARTLY_REWRITTEN)
           // A reject stays conflicting if its row has a version whose record is not kept.
           || (mishaps.contains(Mishap.SPOILS) && (posts || connector.shape() == Shape.PLAIN_SOURCE))
+          // A row that is posted to a view may overtake a deletion.
+          || (posts
+              && !connector.isSource()
+              && reading != Reading.LIVE
+              && changes.stream().anyMatch(change -> change.after() == null))
           // Clocks can't order two partitions' records that are a moment apart.
           || ((mishaps.contains(Mishap.HURRIES) || mishaps.contains(Mishap.BACKDATES))
               && (posts
