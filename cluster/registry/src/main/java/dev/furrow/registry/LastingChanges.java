@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 public record LastingChanges(Catalog restored, long time, Catalog own, List<Catalog> served) {
   /** The restored catalog, with the changes that no restore undoes. */
   public Catalog applied() {
-    return restored.with(changes());
+    return restored.with(changes()).with(firstPosts());
   }
 
   public List<Change> changes() {
@@ -43,7 +43,6 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
     for (Catalog later : Stream.concat(Stream.of(own), served.stream()).toList()) {
       Catalog amended = restored.with(all);
       all.addAll(revocations(amended, later));
-      all.addAll(firstPosts(amended, later));
       if (hasNewReaders(later)) {
         all.addAll(restrictions(amended, later));
       }
@@ -83,11 +82,16 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
   }
 
   /** The restore then opens a gap in the Kafka tables that were posted rows only later. */
-  private static List<Change> firstPosts(Catalog restored, Catalog later) {
+  private List<Change> firstPosts() {
     return restored.tables().stream()
         .filter(table -> table.kafka() != null && !table.takesHttpRows())
         .filter(
-            table -> later.findTable(table.name()) instanceof Table since && since.takesHttpRows())
+            table ->
+                Stream.concat(Stream.of(own), served.stream())
+                    .anyMatch(
+                        later ->
+                            later.findTable(table.name()) instanceof Table since
+                                && since.takesHttpRows()))
         .<Change>map(table -> new Change.PutTable(table.withHttpBesideKafka()))
         .toList();
   }
