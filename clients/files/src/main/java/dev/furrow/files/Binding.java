@@ -12,30 +12,45 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Which column of a file with a header fills which cell of a row.
  *
  * @param ignored the columns that the table does not declare
  * @param absent the fields that neither a column nor a partition folder gives
+ * @param names those of the columns and the folders together
  */
-record Binding(List<Column> columns, List<String> ignored, List<String> absent) {
+record Binding(List<Column> columns, List<String> ignored, List<String> absent, FlatColumns names) {
   record Column(int index, Cell cell) {}
 
   /** The columns that the file itself must have. */
   static List<String> required(InputFile file, RowReader reader) {
+    FlatColumns folders = flat(List.of(), file, reader);
     return reader.requiredColumns().stream()
-        .filter(name -> file.partitionColumn(name) == null)
+        .filter(name -> file.partitionColumn(folders.nameOf(name)) == null)
         .toList();
   }
 
   /** The same, as a file with that header would name them. */
   static List<String> required(List<String> header, InputFile file, RowReader reader) {
-    return required(file, reader).stream().map(flat(header, reader)::nameOf).toList();
+    return reader.requiredColumns().stream()
+        .map(flat(header, file, reader)::nameOf)
+        .filter(name -> file.partitionColumn(name) == null)
+        .toList();
   }
 
-  private static FlatColumns flat(List<String> header, RowReader reader) {
-    return new FlatColumns(reader.schema(), ColumnNames.in(header));
+  /** The columns that the folders of a file without a header give. */
+  static FlatColumns folders(InputFile file, RowReader reader) {
+    return flat(List.of(), file, reader).requireNoNamesake(file.partition().keySet(), _ -> false);
+  }
+
+  private static FlatColumns flat(List<String> header, InputFile file, RowReader reader) {
+    return new FlatColumns(reader.schema(), ColumnNames.in(withFolders(header, file)));
+  }
+
+  private static List<String> withFolders(List<String> header, InputFile file) {
+    return Stream.concat(header.stream(), file.partition().keySet().stream()).toList();
   }
 
   /**
@@ -45,9 +60,9 @@ record Binding(List<Column> columns, List<String> ignored, List<String> absent) 
       List<String> header, IntPredicate mayBeNested, InputFile file, RowReader reader) {
     Map<String, Boolean> isNested = new HashMap<>();
     FlatColumns flat =
-        flat(header, reader)
+        flat(header, file, reader)
             .requireNoNamesake(
-                header,
+                withFolders(header, file),
                 name ->
                     isNested.computeIfAbsent(
                         name,
@@ -67,7 +82,7 @@ record Binding(List<Column> columns, List<String> ignored, List<String> absent) 
     Set<String> given = new HashSet<>();
     reader.cells().stream()
         .map(Cell::name)
-        .filter(name -> file.partitionColumn(name) != null)
+        .filter(name -> file.partitionColumn(flat.nameOf(name)) != null)
         .forEach(given::add);
     List<String> ignored = new ArrayList<>(header);
     for (Column column : columns) {
@@ -83,7 +98,7 @@ record Binding(List<Column> columns, List<String> ignored, List<String> absent) 
             .map(Field::name)
             .filter(name -> !given.contains(name))
             .toList();
-    return new Binding(columns, ignored, absent);
+    return new Binding(columns, ignored, absent, flat);
   }
 
   boolean hasColumn(String cell) {

@@ -27,7 +27,7 @@ final class CsvRowFile extends RowFile {
         Binding.of(
             layout.header(), column -> layout.mayBeNested(file, options, column), file, reader);
     columns = binding.columns().toArray(Binding.Column[]::new);
-    useFoldersWhereAbsent(binding::hasColumn);
+    useFoldersWhereAbsent(binding.names(), binding::hasColumn);
     numerals =
         new Numerals(layout.decimalMark(file, options, binding.numbers()), layout.separator());
     records = layout.rows(file, options);

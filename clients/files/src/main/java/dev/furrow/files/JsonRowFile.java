@@ -2,6 +2,7 @@ package dev.furrow.files;
 
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.rows.FlatColumns;
 import dev.furrow.core.rows.JsonPlaces;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.Row;
@@ -36,12 +37,14 @@ final class JsonRowFile extends RowFile {
     }
     Map<String, Boolean> everNamed = new HashMap<>();
     Predicate<String> hasColumn = name -> everNamed.computeIfAbsent(name, this::isEverNamed);
-    useFoldersWhereAbsent(hasColumn);
+    FlatColumns folders = Binding.folders(file, reader);
+    useFoldersWhereAbsent(folders, hasColumn);
     rows = new JsonRows(reader);
     List<Field> fields = reader.schema().fields();
     for (int field = 0; field < fields.size(); field++) {
       String name = fields.get(field).name();
-      inFolders.set(field, file.partitionColumn(name) != null && !hasColumn.test(name));
+      inFolders.set(
+          field, file.partitionColumn(folders.nameOf(name)) != null && !hasColumn.test(name));
     }
     objects = open();
   }

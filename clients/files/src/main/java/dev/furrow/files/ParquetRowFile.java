@@ -32,7 +32,7 @@ final class ParquetRowFile extends RowFile {
       String relation = source.relation();
       List<Duck.Column> header = duck.columns(relation);
       binding = Binding.of(source.names(), _ -> true, file, reader);
-      useFoldersWhereAbsent(binding::hasColumn);
+      useFoldersWhereAbsent(binding.names(), binding::hasColumn);
       columns =
           binding.columns().stream()
               .map(

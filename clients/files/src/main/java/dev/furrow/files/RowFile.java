@@ -3,6 +3,7 @@ package dev.furrow.files;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
+import dev.furrow.core.rows.FlatColumns;
 import dev.furrow.core.rows.RollCall;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
@@ -39,9 +40,9 @@ public abstract sealed class RowFile implements AutoCloseable
   }
 
   /** A folder gives only a column that the file lacks, and never fills the file's own nulls. */
-  final void useFoldersWhereAbsent(Predicate<String> hasColumn) {
+  final void useFoldersWhereAbsent(FlatColumns names, Predicate<String> hasColumn) {
     for (Cell cell : reader.cells()) {
-      if (file.partitionColumn(cell.name()) instanceof String column
+      if (file.partitionColumn(names.nameOf(cell.name())) instanceof String column
           && file.partition().get(column) instanceof String value
           && !hasColumn.test(cell.name())) {
         if (inFolder(cell, value) instanceof String text) {

@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A field with a path follows the rules of any other, and is never taken from a namesake. */
 class PathsTest {
@@ -68,23 +70,54 @@ class PathsTest {
   }
 
   @Test
+  void aFolderIsAColumnLikeAnyOther() throws IOException {
+    Path root = folder;
+    folder = Files.createDirectory(root.resolve("after.__deleted=true"));
+    assertThat(isDeletion("after.amount", "9")).isTrue();
+    folder = Files.createDirectory(root.resolve("who.id=7"));
+    assertThat(csv("borrower_id,paid.amount", "8,100")).isEqualTo("100.00");
+    folder = Files.createDirectory(root.resolve("amount=5"));
+    assertThatThrownBy(() -> csv("borrower_id,paid_amount", "7,100"))
+        .hasMessageContaining("to paid.amount");
+  }
+
+  @Test
   void anyOtherSignOfADeletionIsRefused() {
     assertThatThrownBy(() -> isDeletion("_deleted,after._deleted", "false,true"))
         .hasMessageContaining("after._deleted may mark deletions");
+    assertThatThrownBy(() -> isDeletion("after___deleted", "true"))
+        .hasMessageContaining("after___deleted may mark deletions");
     assertThatThrownBy(() -> isDeletion("op", "d")).hasMessageContaining("op may mark deletions");
     assertThatThrownBy(() -> csv("who.id,paid.amount,paid.__deleted", "7,9,true"))
         .hasMessageContaining("paid.__deleted may mark deletions");
   }
 
+  @ParameterizedTest
+  @CsvSource({"__deleted,true,false", "__deleted,false,true", "_deleted,true,false"})
+  void twoFlagsThatDisagreeAreRefused(String flag, boolean inner, boolean outer)
+      throws IOException {
+    String row =
+        "{'after': {'borrower_id': 7, 'event_id': 1, 'event_time': '%s', '%s': %s}, '%2$s': %s}"
+            .replace('\'', '"');
+
+    assertThat(isDeletionIn("rows.jsonl", row.formatted(AT, flag, inner, inner))).isEqualTo(inner);
+    assertThatThrownBy(() -> isDeletionIn("rows.jsonl", row.formatted(AT, flag, inner, outer)))
+        .hasMessageContaining("both true and false");
+  }
+
   private boolean isDeletion(String header, String values) throws IOException {
+    return isDeletionIn(
+        "rows.csv",
+        "after.borrower_id,after.event_id,after.event_time,%s\n7,1,%s,%s\n"
+            .formatted(header, AT, values));
+  }
+
+  private boolean isDeletionIn(String fileName, String text) throws IOException {
     TableSchema wrapped =
         Samples.EVENTS.withPaths(
             Samples.EVENTS.columns().collect(Collectors.toMap(name -> name, "after."::concat)));
-    String text =
-        "after.borrower_id,after.event_id,after.event_time,%s\n7,1,%s,%s\n"
-            .formatted(header, AT, values);
     InputFile file =
-        InputFile.list(List.of(Files.writeString(folder.resolve("rows.csv"), text))).getFirst();
+        InputFile.list(List.of(Files.writeString(folder.resolve(fileName), text))).getFirst();
     List<RowBatch> batches = new ArrayList<>();
     RowBatcher batcher = new RowBatcher(wrapped, 1 << 16, batches::add);
     try (RowFile rows = RowFile.open(file, new RowReader(wrapped), CsvOptions.DEFAULTS)) {

@@ -62,6 +62,10 @@ public final class FlatColumns {
           unreadFlags.add(inside + flag);
         }
       }
+      OTHER_SEPARATORS.stream()
+          .map(separator -> String.join(separator, object) + separator + flag)
+          .filter(this::isGivenUndeclared)
+          .forEach(unreadFlags::add);
     }
     String operation = inside.replaceFirst("after\\.$", "op");
     if (object.get(object.size() - 1).equals("after")

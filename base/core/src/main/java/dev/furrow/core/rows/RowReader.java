@@ -86,6 +86,8 @@ public final class RowReader {
   private boolean timeWasSpelt;
 
   /** Whether the current row is a deletion whose entity may be made up. */
+  private boolean hasOwnFlag;
+
   private boolean mayBePlaceholder;
 
   /** Why the current record can't be applied, though it says that something was deleted. */
@@ -182,14 +184,29 @@ public final class RowReader {
   }
 
   private void addFlags() {
-    add(DELETED, new Converter.Flag(flag -> row.retraction = flag != 0));
+    add(DELETED, new Converter.Flag(this::setRetraction));
     if (schema.columns().noneMatch(DELETED_UPSTREAM::equals)) {
       add(DELETED_UPSTREAM, new Converter.Flag(this::setDeletedUpstream));
     }
   }
 
+  private void setRetraction(long flag) {
+    if (hasOwnFlag && row.retraction != (flag != 0)) {
+      unclearDeletion = contradicted(DELETED);
+    }
+    row.retraction = flag != 0;
+    hasOwnFlag = true;
+  }
+
+  private static String contradicted(String flag) {
+    return "`" + flag + "` is both true and false in this row; give it once";
+  }
+
   /** Whatever it says, the column shows that a source is a change feed. */
   private void setDeletedUpstream(long flag) {
+    if (hasUpstreamFlag && deletedUpstream != (flag != 0)) {
+      unclearDeletion = contradicted(DELETED_UPSTREAM);
+    }
     deletedUpstream = flag != 0;
     hasUpstreamFlag = true;
     row.provenance = schema.hasIds() ? Provenance.POSTED : null;
@@ -341,6 +358,7 @@ public final class RowReader {
     row.clear().time(isTimed ? Times.NEVER : 0);
     deletedUpstream = false;
     hasUpstreamFlag = false;
+    hasOwnFlag = false;
     mayBePlaceholder = false;
     unclearDeletion = null;
   }

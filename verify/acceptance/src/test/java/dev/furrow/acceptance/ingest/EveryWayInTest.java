@@ -20,6 +20,7 @@ import dev.furrow.files.CsvOptions;
 import dev.furrow.files.InputFile;
 import dev.furrow.files.RowFile;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -84,14 +86,22 @@ class EveryWayInTest {
     PROTOBUF,
     PUSH,
     CSV,
-    PARQUET;
+    PARQUET,
+    /** The value is in the name of the file's folder. */
+    CSV_FOLDER,
+    PARQUET_FOLDER,
+    JSON_FOLDER;
+
+    boolean isFolder() {
+      return this == CSV_FOLDER || this == PARQUET_FOLDER || this == JSON_FOLDER;
+    }
 
     boolean isTopic() {
       return this == JSON || this == AVRO || this == PROTOBUF;
     }
 
     boolean isFlat() {
-      return this == PUSH || this == CSV || this == PARQUET;
+      return this == PUSH || this == CSV || this == PARQUET || isFolder();
     }
 
     boolean carries(Case value) {
@@ -99,7 +109,8 @@ class EveryWayInTest {
         return List.of(JAVA, JAVA_WIDE, AVRO, PROTOBUF, PARQUET).contains(this);
       }
       return switch (this) {
-        case CSV -> !(value.given() instanceof Double && value.field().equals("code"));
+        case CSV, CSV_FOLDER, PARQUET_FOLDER, JSON_FOLDER ->
+            !(value.given() instanceof Double && value.field().equals("code"));
         // In that protocol, a time without a zone is in UTC.
         case PUSH -> !value.given().toString().matches("[\\d-]+T[\\d:]+");
         default -> true;
@@ -258,7 +269,7 @@ class EveryWayInTest {
   private Sent attempt(Case value, Way way, Shape shape) throws Exception {
     long key = ++lastKey;
     String column = column(value, shape);
-    Map<String, Object> row = new LinkedHashMap<>();
+    SequencedMap<String, Object> row = new LinkedHashMap<>();
     row.put("dealer", key);
     row.put("id", 1L);
     row.put("at", AT);
@@ -277,7 +288,7 @@ class EveryWayInTest {
     }
   }
 
-  private void send(Way way, String table, Map<String, Object> row) throws Exception {
+  private void send(Way way, String table, SequencedMap<String, Object> row) throws Exception {
     switch (way) {
       case POST -> post("/v1/sources/" + table + "/events", Json.bytes(row));
       case JAVA -> client.write(table, Body.json(row));
@@ -295,7 +306,18 @@ class EveryWayInTest {
       }
       case CSV -> send(table, Encodings.csv(folder.resolve("row.csv"), row));
       case PARQUET -> send(table, Encodings.parquet(folder.resolve("row.parquet"), row));
+      case CSV_FOLDER -> send(table, Encodings.csv(moveLastToFolder(row).resolve("row.csv"), row));
+      case PARQUET_FOLDER ->
+          send(table, Encodings.parquet(moveLastToFolder(row).resolve("row.parquet"), row));
+      case JSON_FOLDER ->
+          send(table, Files.write(moveLastToFolder(row).resolve("row.jsonl"), Json.bytes(row)));
     }
+  }
+
+  private Path moveLastToFolder(SequencedMap<String, Object> row) throws IOException {
+    Map.Entry<String, Object> last = row.pollLastEntry();
+    String value = URLEncoder.encode(last.getValue().toString(), UTF_8).replace("+", "%20");
+    return Files.createDirectories(folder.resolve(last.getKey() + "=" + value));
   }
 
   /** As the command line does. */
