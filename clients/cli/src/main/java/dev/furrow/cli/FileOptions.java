@@ -37,8 +37,7 @@ sealed class FileOptions extends TextOptions permits RowOptions {
       throw FurrowException.badInput(
           "--time-format needs the zone that such times are in; add --time-zone UTC, or one such as Europe/Prague");
     }
-    boolean setsCounts = timeUnit != null && (timeZone != null || rules.countsLocally());
-    if (setsCounts && rules.doubtAboutCounts() instanceof String doubt) {
+    if (timeUnit != null && rules.doubtAboutCounts() instanceof String doubt) {
       throw FurrowException.badInput(doubt);
     }
     return rules;
