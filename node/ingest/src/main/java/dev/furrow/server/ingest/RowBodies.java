@@ -2,7 +2,6 @@ package dev.furrow.server.ingest;
 
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Table;
-import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Floats;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.Omissible;
@@ -80,11 +79,6 @@ public final class RowBodies {
   }
 
   public static Rows read(Request request, RowReader reader, Omissible omissible) {
-    if (request.body().length == 0
-        && request.header("content-length") == null
-        && request.header("transfer-encoding") == null) {
-      throw FurrowException.badInput("rows need a Content-Length, or chunks");
-    }
     if (isBinary(request)) {
       RowBatch batch = RowBatch.decode(request.body());
       TableSchema schema = reader.schema();

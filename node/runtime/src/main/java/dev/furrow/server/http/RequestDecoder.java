@@ -85,17 +85,13 @@ final class RequestDecoder {
     }
     Head head = parse(start, at, lines);
     unread.readerIndex(at + 2);
-    // In HTTP/1.0 a body may run to the end of the connection, so it can't be told from none.
-    if (head.isPostWithoutLength() && (head.isHttp10 || isAtJson())) {
-      throw new Head.Malformed("this POST needs a Content-Length, which is 0 if it has no body");
+    // A body may still follow, and the call would have been made without it.
+    if (head.isPostWithoutLength()) {
+      throw new Head.Malformed("a POST needs a Content-Length, which is 0 if it has no body");
     }
     left = head.bodyLength;
     place = left == Head.CHUNKED ? Place.CHUNK_SIZE : Place.BODY;
     return head;
-  }
-
-  private boolean isAtJson() {
-    return hasUnread() && "[{".indexOf(unread.getByte(unread.readerIndex())) >= 0;
   }
 
   private Head parse(int from, int to, int lines) {

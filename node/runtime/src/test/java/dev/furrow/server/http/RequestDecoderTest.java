@@ -81,9 +81,19 @@ class RequestDecoderTest {
     assertThat(decode(text, text::length)).isEqualTo(new Outcome(List.of(), true));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {POST, POST + "Content-Type: application/json\r\n", "POST / HTTP/1.0\r\n"})
+  void aPostWithoutALengthIsRefusedWheneverItsBodyComes(String head) {
+    String text = head + "\r\n{\"dry_run\":true}";
+    for (int size = 1; size <= text.length(); size++) {
+      int piece = size;
+      assertThat(decode(text, () -> piece)).isEqualTo(new Outcome(List.of(), true));
+    }
+  }
+
   @Test
   void boundsHeadsAndTrailers() {
-    String most = POST + "a: b\r\n".repeat(Head.MOST_HEADERS);
+    String most = "GET / HTTP/1.1\r\n" + "a: b\r\n".repeat(Head.MOST_HEADERS);
     assertThat(decode(most + "\r\n", () -> 500).requests()).hasSize(1);
     for (String endless :
         List.of(
