@@ -296,8 +296,8 @@ public final class History implements RouteGroup {
               ticket.check();
               return page.add(table, standings.mend(row));
             });
-        store.erased(table.id()).requireKept(query.entity(), asOf);
         if (implied.map(EntityTypes.of(table)::equals).orElse(true)) {
+          store.erased(table.id()).requireKept(query.entity(), asOf);
           erasedAt = Math.max(erasedAt, store.erased(table.id()).erasedAt(query.entity(), asOf));
         }
       }

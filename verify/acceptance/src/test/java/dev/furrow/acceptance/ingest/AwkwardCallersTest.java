@@ -94,11 +94,14 @@ class AwkwardCallersTest {
   @Test
   void aMerchantsErasureIsNotItsNamesakes() {
     admin.write("fees", fee(13, 1));
+    JsonNode before = ask("/v1/history", Map.of("entity", 13));
     ask("/v1/erasures", Map.of("entity_type", "merchant", "entity", 13, "reason", "asked"));
     ask("/v1/erasures", Map.of("entity_type", "merchant", "entity", 14, "reason", "asked"));
 
     JsonNode borrower = ask("/v1/history", Map.of("entity", 13));
     assertThat(borrower.get("rows")).hasSize(1);
+    assertThat(ask("/v1/history", Map.of("entity", 13, "as_of", before.get("as_of"))))
+        .isEqualTo(before);
     assertThat(borrower.has("erased_at")).as("the borrower's erasure").isFalse();
     assertThat(ask("/v1/history", Map.of("entity", 13, "entity_type", "merchant")).has("erased_at"))
         .isTrue();
