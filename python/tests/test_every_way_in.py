@@ -112,6 +112,16 @@ def test_every_shape_stores_the_same(client: furrow.Client, seed: int, name: str
         assert [stored(client, key, f"deals@v1:{field}") for key in keys] == meant
 
 
+@pytest.mark.parametrize("shape", SHAPES)
+def test_every_shape_may_be_larger_than_a_request(client: furrow.Client, shape: str) -> None:
+    keys = [next(_keys) for _ in range(400)]
+    codes = [f"{key}{'é' * 8_000}" for key in keys]
+
+    client.ingest("deals@v1", pd.DataFrame({"dealer": keys, "at": AT} | SHAPES[shape]("code", codes)))
+
+    assert [stored(client, key, "deals@v1:code") for key in keys] == codes
+
+
 @pytest.mark.parametrize(
     ("columns", "cause"),
     [

@@ -22,6 +22,9 @@ Column: TypeAlias = pd.Series | pa.ChunkedArray
 # `json` can't write a number with given digits, so this marks the quotes to take off a text.
 _BARE = uuid.uuid4().hex
 
+# Half of what a node takes, which leaves room for the rest of a request.
+_BYTES_PER_PIECE = 8 << 20
+
 
 def dumps(value: object, indent: int | None = None) -> bytes:
     separators = None if indent else (",", ":")
@@ -179,7 +182,17 @@ def require_columns(table: pa.Table, names: list[str]) -> pa.Table:
 def pieces(table: pa.Table, rows: int, label: str) -> Iterator[tuple[int, list[dict[str, Any]]]]:
     """Yields each piece with its first row's position, under a progress bar on a terminal."""
     with tqdm(total=table.num_rows, desc=label, unit=" rows", disable=None, leave=False) as bar:
-        for start in range(0, table.num_rows, rows):
-            piece = records(table.slice(start, rows))
-            yield start, piece
-            bar.update(len(piece))
+        start = 0
+        for first in range(0, table.num_rows, rows):
+            for piece in _halved_to_fit(records(table.slice(first, rows))):
+                yield start, piece
+                start += len(piece)
+                bar.update(len(piece))
+
+
+def _halved_to_fit(rows: list[Json]) -> Iterator[list[Json]]:
+    if len(rows) == 1 or len(dumps(rows)) <= _BYTES_PER_PIECE:
+        yield rows
+    else:
+        yield from _halved_to_fit(rows[: len(rows) // 2])
+        yield from _halved_to_fit(rows[len(rows) // 2 :])
