@@ -153,6 +153,36 @@ class ProtocolsTest {
         .isEqualTo(List.of(RECENT, true, 400));
   }
 
+  @ParameterizedTest
+  @CsvSource({"required_created,[]", "optional_created,[created]"})
+  void aCallersOwnCreatedIsStoredByEitherCall(String view, String optional) {
+    owner.apply(
+        """
+        views:
+          - {name: %s, version: 1, team: cards, entity: borrower, time: at, feed: stream, watermark: caught_up,
+             complete_from: 2020-01-01T00:00:00Z, features: {created: timestamp}, optional: %s}
+        """
+            .formatted(view, optional));
+    String write =
+        """
+        {"feature_view_name": "%s", "df": {"borrower": ["%s"], "event_timestamp": ["%s"], "created": ["%s"]}}""";
+    String lookup = "{\"features\": [\"%s:created\"], \"entities\": {\"borrower\": [\"%s\"]}}";
+    String created = "2026-01-01T00:00:00.000000Z";
+
+    for (String call : List.of("push", "write-to-online-store")) {
+      post("/" + call, write.formatted(view, call, RECENT, created)).orThrow();
+
+      JsonNode answer = post("/get-online-features", lookup.formatted(view, call)).json();
+      assertThat(answer.at("/results/1/values/0").asString()).as(call).isEqualTo(created);
+    }
+    assertThat(
+            post(
+                    "/write-to-online-store",
+                    write.formatted(view, "either", RECENT, created.replace("Z", "")))
+                .text())
+        .contains("may be the one that Feast's client adds");
+  }
+
   @Test
   void aFeatureServiceIsTheChampionsManifest() {
     JsonNode answer =

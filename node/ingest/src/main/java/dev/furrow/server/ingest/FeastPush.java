@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -32,6 +33,8 @@ public final class FeastPush implements RouteGroup {
   private static final String CLIENTS_WRITE = "/write-to-online-store";
   private static final Set<String> SERVED_DESTINATIONS = Set.of("online", "online_and_offline");
 
+  private static final String CREATED = "created";
+  private static final Pattern CLIENTS_TIME = Pattern.compile("[\\d-]{10}T[\\d:]{8}(\\.\\d+)?");
   private static final int MAX_PUSHED_ROWS = 100_000;
 
   @JsonIgnoreProperties({"allow_registry_cache", "transform_on_write"})
@@ -75,6 +78,23 @@ public final class FeastPush implements RouteGroup {
     return columns;
   }
 
+  /**
+   * Feast's client adds that column to every write. One that is spelt otherwise is the caller's.
+   */
+  private static void dropClientsCreated(TableSchema table, Map<String, List<JsonNode>> df) {
+    List<JsonNode> given =
+        df.getOrDefault(CREATED, List.of()).stream().filter(value -> !value.isNull()).toList();
+    if (!given.stream()
+        .allMatch(value -> value.isString() && CLIENTS_TIME.matcher(value.asString()).matches())) {
+      return;
+    }
+    if (!given.isEmpty() && table.indexOf(CREATED) >= 0) {
+      throw FurrowException.badInput(
+          "the column `created` may be the one that Feast's client adds, and not the table's field; give the field's times a zone, or send the rows to /push");
+    }
+    df.remove(CREATED);
+  }
+
   private Object push(Request request, boolean fromFeastsClient) {
     Push push = largeBodies.parse(request, Push.class);
     if (push.to() != null && !SERVED_DESTINATIONS.contains(push.to())) {
@@ -91,7 +111,7 @@ public final class FeastPush implements RouteGroup {
     Map<String, List<JsonNode>> df = new LinkedHashMap<>(required(push.df(), "df"));
     ColumnBodies.length(df);
     if (fromFeastsClient && df.containsKey(FeastTimes.TIME_COLUMN)) {
-      df.remove("created"); // That client adds it to every write, for its own bookkeeping.
+      dropClientsCreated(table.schema(), df);
     }
     FeastTimes times = FeastTimes.of(table.schema(), byName(table.schema(), df), fromFeastsClient);
     Map<String, List<JsonNode>> columns = times.columns();
