@@ -478,5 +478,5 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [996](bugs/996-abandoned-gate-run-lands-later.md) | A gate's run that its client has given up on can be recorded later |
 | [997](bugs/997-second-purge-forgets-a-revert.md) | A second purge turned a 410 into a plain `missing` |
 | [998](bugs/998-withdrawn-rows-refuse-live-scores.md) | A row that a reload had dropped stopped live scores |
-| [999](bugs/999-advised-week-has-eight-days.md) | The advised week has eight days for half of each day |
+| [999](bugs/1010-advised-week-has-eight-days.md) | The advised week has eight days for half of each day |
 | [999](bugs/999-closed-gap-outlives-its-load.md) | A gap that was closed under a load did not come back |

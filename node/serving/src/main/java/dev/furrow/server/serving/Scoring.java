@@ -299,15 +299,20 @@ public final class Scoring implements RouteGroup {
       Assessment assessment, Holder holder, Ticket ticket, boolean isCaughtUp) {
     Question question = assessment.question();
     ShardStore store = assessment.store();
-    return isCaughtUp || assessment.asOf() >= timeline.time()
-        ? evaluators.after(
-            assessment.gatheredInTime(gatherer, ticket),
-            ticket,
-            whole -> assess(whole, holder, ticket))
-        : evaluators.after(
-            gatherer.caughtUp(question.request().entity(), store),
-            ticket,
-            _ -> answer(store, question, ticket, true));
+    if (!isCaughtUp && assessment.asOf() < timeline.time()) {
+      return evaluators.after(
+          gatherer.caughtUp(question.request().entity(), store),
+          ticket,
+          _ -> answer(store, question, ticket, true));
+    }
+    // Other nodes would spend on its parts the time that the stream needs to catch up.
+    if (assessment.staleOnEveryNode() instanceof FurrowException stale) {
+      return Futures.refusal(stale);
+    }
+    return evaluators.after(
+        assessment.gatheredInTime(gatherer, ticket),
+        ticket,
+        whole -> assess(whole, holder, ticket));
   }
 
   private CompletableFuture<byte[]> logged(

@@ -521,6 +521,46 @@ class SeveralEntitiesTest {
         .isTrue();
   }
 
+  @Test
+  void aScoreWhoseOwnFeedIsStaleAsksForNoParts() {
+    owner.apply(
+        """
+        sources:
+          - {name: taps, team: cards, entity: phone_id, id: id, time: at, watermark: event_time,
+             complete_from: '%1$s', fields: {n: long}}
+          - {name: pings, team: cards, entity: mast_id, id: id, time: at, watermark: event_time,
+             complete_from: '%1$s', fields: {n: long}}
+        views:
+          - {name: phone, version: 1, team: cards, source: taps, features: {n: {agg: count, window: 1d}}}
+          - {name: mast, version: 1, team: cards, source: pings, features: {n: {agg: count, window: 1d}}}
+        """
+            .formatted(Times.format(Times.wallClock() - 3 * Times.DAY)));
+    int version =
+        owner.registerApproved(
+            "phones", "features: ['phone@v1:n', 'mast@v1:n']\nmodel: {kind: external}");
+    await()
+        .ignoreExceptions()
+        .until(
+            () -> {
+              client.heartbeat("pings", Times.wallClock() - Times.SECOND);
+              client.heartbeat("taps", Times.wallClock());
+              return client.promote("phones", Promotion.of(version)) != null;
+            });
+    EntityKey one = EntityKey.of(1);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> client.read(ReadRequest.of(one, List.of("phone@v1:n"))).lagMs() > 6_000);
+
+    // The part's feed is further behind, so an answer from it would have been named.
+    await()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(
+                        () ->
+                            client.score(ScoreRequest.of("phones", one).withEntity("mast_id", one)))
+                    .hasMessageContaining("taps is"));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
