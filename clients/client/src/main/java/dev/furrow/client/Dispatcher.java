@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -36,8 +37,7 @@ final class Dispatcher implements AutoCloseable {
   private final List<Loop> loops = new ArrayList<>();
   private final AtomicLong nextRefresh = new AtomicLong(System.nanoTime());
   private final AtomicBoolean refreshPlanned = new AtomicBoolean();
-  private final Map<CompletableFuture<Response>, RegistryChange> changes =
-      new ConcurrentHashMap<>();
+  private final Set<RegistryChange> changes = ConcurrentHashMap.newKeySet();
   private final ClusterTime time = new ClusterTime(this);
   private @Nullable SslContext tls;
 
@@ -77,9 +77,9 @@ final class Dispatcher implements AutoCloseable {
     }
     if (request.changesRegistry()) {
       RegistryChange change = new RegistryChange(this, time, request, timeout);
-      changes.put(change.result, change);
+      changes.add(change);
       CompletableFuture<?> unused =
-          change.result.whenComplete((response, failure) -> changes.remove(change.result));
+          change.result.whenComplete((response, failure) -> changes.remove(change));
       change.start();
       return change.result;
     }
@@ -92,15 +92,13 @@ final class Dispatcher implements AutoCloseable {
   }
 
   /** Has the change with this result try no more. It ends once it can no longer take effect. */
+  @SuppressWarnings("ReferenceEquality")
   void abandon(CompletableFuture<Response> result) {
-    RegistryChange change = changes.get(result);
-    if (change != null) {
-      change.abandon();
-    }
+    changes.stream().filter(change -> change.result == result).forEach(RegistryChange::abandon);
   }
 
   List<CompletableFuture<Response>> changesUnderWay() {
-    return List.copyOf(changes.keySet());
+    return changes.stream().map(change -> change.result).toList();
   }
 
   Call call(
