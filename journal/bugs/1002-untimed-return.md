@@ -6,6 +6,6 @@
 
 **Cause.** A read plays the order of timestamps and that of acceptance. Each timestamp was its row's time, and both orders put the deletion first.
 
-**Fix.** `ViewAppender` notes a doubt where a row and its key's later-dated deletion have no order. The key's next record ends it.
+**Fix.** `ViewAppender` notes a doubt where a row and its key's later-dated deletion have no order. The key's next record ends it, or a load of both times. At first a load of the deletion's time did, which seed 338 showed.
 
-**Test.** That seed is among those that always run.
+**Test.** Both seeds always run.

@@ -15,4 +15,18 @@ With its default flattening or its envelope, every value was marked.
 
 **Not chosen.** To mark wherever timestamps and acceptance disagree would mark half of a grown backlog. To read the old partitions first fails, since keys also move among them.
 
-**Cost.** Each write to a change feed also reads its entities' notes, and a write to any view's topic those at its rows' times. That was not timed. Plain sources pay nothing, and [keep the bug](910-plain-source-in-a-grown-topic.md).
+**Cost.** Each write to a change feed also reads its entities' notes, and a write to any view's topic those at its rows' times. That was not timed. Plain sources have [a cheaper form](910-plain-source-in-a-grown-topic.md).
+
+## Longer runs of the oracle
+
+| Stories | Seeds | Failed | Why |
+|---|---|---|---|
+| One connector | 1-5000 | 2 | [1001](1001-buried-row-from-before-the-upgrade.md). In seed 3375 the story declared `keyed_by_row`, though a deletion had another key than its row. |
+| With posts; an application; both | 1-100 each, before 910 and 983 | 10, 11, 23 | Not looked at one by one |
+| The same | 1-100 each, on the first drafts | 2, 25, 28, and then 0, 0, 2 | [1002](1002-untimed-return.md), and a plain deletion took its id's later event. The others that we read were the stories' faults: stray tombstones, and a mark that was due. |
+| All five kinds | 1-1000 each | 10 | 1002 again, [1003](1003-posted-row-buried.md), [1004](1004-timestamp-ahead.md), and a plain deletion yielded to one of another time. Six were documented effects of a view's deletions, which the new stories now allow. |
+| One connector | 1-5000 | 0 | |
+| Both kinds with posts | 1-2000 each | 0 | |
+| An application; truncations | 1-1000 each | 0 | |
+
+It has only JSON and one shard. It allows a view a null where a later-dated row of another key was deleted.

@@ -24,6 +24,8 @@ public final class NamedFields {
   }
 
   /**
+   * The same for rows that may have misspelt a field.
+   *
    * @param withUndeclared whether they are streamed, and have had other names too
    */
   public static void report(
