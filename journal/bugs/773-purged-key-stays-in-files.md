@@ -13,6 +13,6 @@ The first purge at level 5 looks for every erased key's decisions, since an old 
 
 **What stays.** A record that was written after the erasure is still a whole reject. So is an old one that is filed in the moment between a purge's survey and its entry.
 
-**Tests.** `PurgedRequestsTest` and `PurgedFilesTest` plant texts and search every file. The second also fails on an entry that `DataPlace` lacks.
+**Tests.** `PurgedRequestsTest` and `PurgedFilesTest` plant texts and search every file. The second also fails on an entry that `DataPlace` lacks. `RemovalsTest` has the purge after an upgrade.
 
 **Cost.** Two more writes of a small file for each purge, and one more purge after the upgrade. Such a reject can't be replayed, and must be sent again from its topic.

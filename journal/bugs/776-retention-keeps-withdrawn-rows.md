@@ -13,6 +13,6 @@ At first an entity with no later row kept its retracted ones, since a retraction
 **Left.** Withdrawn rows that are dated from an entity's last standing row on stay until a later row passes the horizon. One bound on event times can't leave that row out.
 A key in the report of a load from before 0.4.0 never shows `purged`, which is true: that takes rewriting the annex and the registry's log, and was not tried. `FurrowErasureNotPurged` alerts on it, as on any erasure that waits for 26 days.
 
-**Tests.** `ExpiredEntitiesTest` and `UnpurgedTwinTest`.
+**Tests.** `ExpiredEntitiesTest`, with one case that is expected to fail, and `UnpurgedTwinTest`.
 
 **Cost.** A purge looks up each dormant entity's row.

@@ -17,6 +17,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.registry.Command;
 import dev.furrow.store.Removal;
 import dev.furrow.store.Sight;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,6 +103,25 @@ class ExpiredEntitiesTest {
         sight,
         row -> times.add(row.eventTime()));
     assertThat(times).as("the retracted row").isEmpty();
+  }
+
+  @Test
+  @KnownBug(failsWith = "rows above the last that stands")
+  void orIsDatedAfterTheLastThatStands() {
+    open(folder);
+    shard.stream("bureau@v1", row(KEY, OLD) + row(KEY, OLD + DAY));
+    shard.stream("bureau@v1", retracted(row(KEY, OLD + DAY)));
+
+    purge();
+
+    List<Long> times = new ArrayList<>();
+    shard.store.history(
+        shard.catalog().table("bureau@v1").id(),
+        EntityKey.of(KEY),
+        TimeRange.ALL,
+        Sight.at(shard.now(), shard.catalog()::loadStates),
+        row -> times.add(row.eventTime()));
+    assertThat(times).as("rows above the last that stands").containsExactly(OLD);
   }
 
   @Test
