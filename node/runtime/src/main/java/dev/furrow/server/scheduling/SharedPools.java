@@ -14,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 public final class SharedPools {
   private static final long LONGEST_START = Duration.ofMillis(500).toNanos();
 
-  /** A pool shrinks once it has had no work for 30 s. */
+  /** The common pool shrinks once it has had no work for 30 s. */
   private static final long STIR_SECONDS = 10;
 
   private SharedPools() {}
@@ -24,12 +24,8 @@ public final class SharedPools {
     ForkJoinPool common = ForkJoinPool.commonPool();
     fill(common, common.getParallelism());
     fill(Thread::startVirtualThread, Runtime.getRuntime().availableProcessors());
-    var _ =
-        common.scheduleWithFixedDelay(
-            () -> Thread.startVirtualThread(() -> {}),
-            STIR_SECONDS,
-            STIR_SECONDS,
-            TimeUnit.SECONDS);
+    var _ = common.scheduleWithFixedDelay(() -> {}, STIR_SECONDS, STIR_SECONDS, TimeUnit.SECONDS);
+    SpareCarriers.start();
   }
 
   private static void fill(Executor pool, int size) {
