@@ -287,7 +287,10 @@ final class CatalogDraft {
   /** Negative unless it comes again, with its bound. */
   private int placeOf(Erasure erasure) {
     int place = erasures.size() - 1;
-    while (place >= 0 && erasures.get(place).at() > erasure.at()) {
+    // A restore may give several the same time.
+    while (place >= 0
+        && erasures.get(place).at() >= erasure.at()
+        && !erasures.get(place).isSame(erasure)) {
       place--;
     }
     return place >= 0 && erasures.get(place).isSame(erasure) ? place : -1;

@@ -92,10 +92,23 @@ public final class ErasedKeys {
 
   /** The last erasure of a key with this hash, of any type, or {@link Times#BEGINNING}. */
   public long lastOfHash(long hash) {
-    return within(new HashRange(hash, hash))
-        .filter(one -> one.isOfHash(salt, hash))
-        .mapToLong(Erasure::at)
-        .reduce(Times.BEGINNING, Math::max);
+    return ofHash(hash).mapToLong(Erasure::at).reduce(Times.BEGINNING, Math::max);
+  }
+
+  /** Those of the keys with this hash, of any type. */
+  public Stream<Erasure> ofHash(long hash) {
+    return within(new HashRange(hash, hash)).filter(one -> one.isOfHash(salt, hash));
+  }
+
+  boolean hasPlaceOf(long hash) {
+    int place = Erasure.placeOf(hash);
+    Bucket bucket = buckets[bucketOf(place)];
+    for (int i = 0; bucket != null && i < bucket.places.length; i++) {
+      if (bucket.places[i] == place) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The rows of a table whose key has these parts. */

@@ -1,9 +1,12 @@
 package dev.furrow.core;
 
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RowBatch;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What erasures take from a table whose key has these parts. A composite key goes with any part.
@@ -23,7 +26,8 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
   /**
    * Whether an entity's erasure takes one version of its row.
    *
-   * @param acceptedAt for a load's row, when the load was published
+   * @param acceptedAt for a load's row, when the load was published; see also {@link
+   *     #stagedErasedAt}
    */
   public static boolean covers(long erasedAt, long eventTime, long acceptedAt) {
     return erasedAt != Times.BEGINNING && Math.min(eventTime, acceptedAt) <= erasedAt;
@@ -36,6 +40,36 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
   /** The entity's last erasure by an acceptance time, or {@link Times#BEGINNING}. */
   public long erasedAt(EntityKey entity, long asOf) {
     return isEmpty() ? Times.BEGINNING : greatest(Erasure::at, entity, asOf);
+  }
+
+  /**
+   * The same, of the erasures that also take what was staged by then, or on its way from a topic.
+   */
+  public long stagedErasedAt(EntityKey entity, long asOf) {
+    return greatest(one -> one.takesStaged() ? one.at() : Times.BEGINNING, entity, asOf);
+  }
+
+  /** False for nearly every hash of a simple key that was never erased. */
+  public boolean mayHave(long hash) {
+    return keyTypes.size() > 1 || keys.hasPlaceOf(hash);
+  }
+
+  public @Nullable Erasure findLast(EntityKey entity) {
+    long at = erasedAt(entity, Times.NEVER);
+    if (at == Times.BEGINNING) {
+      return null;
+    }
+    List<EntityKey> parts =
+        keyTypes.size() == 1 ? List.of(entity) : CompositeKey.partsOf(entity, keyTypes.size());
+    return IntStream.range(0, parts.size())
+        .boxed()
+        .flatMap(
+            i ->
+                keys.ofHash(parts.get(i).hash())
+                    .filter(one -> one.entityType().equals(keyTypes.get(i))))
+        .filter(one -> one.at() == at)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** The last event time that one of the entity's erased rows may have had, as known then. */
@@ -82,7 +116,17 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
 
   private boolean takes(RowBatch rows, int row, long asOf) {
     long time = rows.eventTime(row);
-    return time <= keys.newestAt() && covers(erasedAt(rows.entity(row), asOf), time, Times.NEVER);
+    return (time <= keys.newestAt() && covers(erasedAt(rows.entity(row), asOf), time, Times.NEVER))
+        || wasUnderWay(rows, row, asOf);
+  }
+
+  /** A reader that knew of the erasure would have dropped the record, or said that it is later. */
+  private boolean wasUnderWay(RowBatch rows, int row, long asOf) {
+    Provenance record = rows.provenance(row);
+    return record != null
+        && record.isInTurn()
+        && record.writtenAt() <= keys.newestAt()
+        && record.writtenAt() <= stagedErasedAt(rows.entity(row), asOf);
   }
 
   /** Whether the entity was erased after an acceptance time. */

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param place the first {@link #PLACE_BITS} of the key's hash, which many keys share
  * @param digest see {@link #digestOf}
  * @param datedAhead by how much the event time of a row that it takes may be after it
+ * @param takesStaged whether it takes rows that Furrow had but did not yet serve, as from level 5
+ *     on
  * @param bound present once its shards have said how far their rows really went
  */
 public record Erasure(
@@ -21,9 +23,10 @@ public record Erasure(
     long digest,
     @Micros long at,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long datedAhead,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean takesStaged,
     @Nullable Bound bound) {
-  /** A lesser {@code datedAhead}, for the instants from {@code since} on. */
-  public record Bound(@Micros long since, long datedAhead) {}
+  /** Another {@code datedAhead}, for the instants from {@code since} on. */
+  public record Bound(@Micros long since, long datedAhead, @Nullable Bound earlier) {}
 
   public static final int PLACE_BITS = 24;
 
@@ -34,16 +37,33 @@ public record Erasure(
   }
 
   public Erasure(String entityType, int place, long digest, long at, long datedAhead) {
-    this(entityType, place, digest, at, datedAhead, null);
+    this(entityType, place, digest, at, datedAhead, false, null);
   }
 
   /** The last event time that one of its rows may have had, by what was known at an instant. */
-  long through(long asOf) {
-    return at + (bound != null && bound.since <= asOf ? bound.datedAhead : datedAhead);
+  public long through(long asOf) {
+    Bound then = bound;
+    while (then != null && then.since > asOf) {
+      then = then.earlier;
+    }
+    return at + (then == null ? datedAhead : then.datedAhead);
   }
 
   public Erasure with(@Nullable Bound other) {
-    return new Erasure(entityType, place, digest, at, datedAhead, other);
+    return new Erasure(entityType, place, digest, at, datedAhead, takesStaged, other);
+  }
+
+  /** Whether values that lack a row of this time are marked, and no first bound can end that. */
+  public boolean marksForGood(long eventTime) {
+    return bound != null && eventTime < through(Times.NEVER);
+  }
+
+  /** A reach that grows does so by an eighth at least, since every step is kept. */
+  public Erasure widenedPast(long eventTime, long since) {
+    long reach = through(Times.NEVER) - at;
+    long needed = eventTime + 1 - at;
+    return with(
+        new Bound(since, needed <= reach ? reach : Math.max(needed, reach + reach / 8), bound));
   }
 
   /** Whether they differ at most in their bounds. */

@@ -490,6 +490,9 @@ public sealed interface Command {
   /** Says that the shards had no row past an event time when an erasure was accepted. */
   record BoundErasure(@Micros long at, long newestEvent) implements Internal {}
 
+  /** Says that an erasure has also taken a row with this event time, which no shard had. */
+  record WidenErasure(@Micros long at, long digest, long eventTime) implements Internal {}
+
   /** Takes each step of a retention that is due. */
   record MoveHorizons() implements Internal {}
 

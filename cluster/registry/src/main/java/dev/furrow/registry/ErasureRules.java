@@ -52,7 +52,9 @@ public final class ErasureRules {
                 command.place(),
                 command.digest(),
                 deliberation.time,
-                lastDated(deliberation, command) - deliberation.time)));
+                lastDated(deliberation, command) - deliberation.time,
+                deliberation.since(Level.V0_5),
+                null)));
     deliberation.audit(ACTION, SUBJECT, command.entityType(), command.reason());
   }
 
@@ -71,13 +73,26 @@ public final class ErasureRules {
         && deliberation.catalog.purges().latest().instant() < command.at()) {
       var bound =
           new Erasure.Bound(
-              deliberation.time, Math.max(command.newestEvent(), command.at()) - command.at());
+              deliberation.time,
+              Math.max(command.newestEvent(), command.at()) - command.at(),
+              null);
       deliberation.catalog.allErasures().reversed().stream()
           .filter(erasure -> erasure.at() == command.at())
           .findFirst()
           .filter(erasure -> erasure.bound() == null && bound.datedAhead() < erasure.datedAhead())
           .ifPresent(erasure -> deliberation.change(new Change.AddErasure(erasure.with(bound))));
     }
+    return deliberation.done();
+  }
+
+  static Result widen(Deliberation deliberation, Command.WidenErasure command) {
+    deliberation.catalog.allErasures().stream()
+        .filter(_ -> deliberation.since(Level.V0_5))
+        .filter(erasure -> erasure.at() == command.at() && erasure.digest() == command.digest())
+        .filter(erasure -> !erasure.marksForGood(command.eventTime()))
+        .map(erasure -> erasure.widenedPast(command.eventTime(), deliberation.time))
+        .toList()
+        .forEach(wider -> deliberation.change(new Change.AddErasure(wider)));
     return deliberation.done();
   }
 

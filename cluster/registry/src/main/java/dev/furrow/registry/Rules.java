@@ -140,6 +140,7 @@ final class Rules {
               : recall.refusal().exception();
       case Command.Erase erase -> ErasureRules.erase(deliberation, erase);
       case Command.BoundErasure bound -> ErasureRules.bound(deliberation, bound);
+      case Command.WidenErasure wider -> ErasureRules.widen(deliberation, wider);
       case Command.BeginPurge(var purge) -> PurgeRules.begin(deliberation, purge);
       case Command.NodesPurged(long instant) ->
           ErasureRules.movePurges(deliberation, all -> all.leaveNodes(instant, deliberation.time));

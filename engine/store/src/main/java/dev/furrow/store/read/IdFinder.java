@@ -158,6 +158,8 @@ public final class IdFinder {
       BiConsumer<RowId, Version> visitor) {
     // Copies purge at different moments, and must find the same.
     long erasedAt = table.erased().erasedAt(entity, now);
+    long stagedErasedAt =
+        erasedAt == Times.BEGINNING ? erasedAt : table.erased().stagedErasedAt(entity, now);
     try (Table.Pinned pinned = table.pin(health, _ -> true)) {
       blocks.reset(table.dictionaries(), Times.BEGINNING, Times.NEVER);
       pinned.parts().forEach(part -> part.find(entity, blocks));
@@ -175,6 +177,7 @@ public final class IdFinder {
           long least = from.get(hashes[row]);
           if (least != Times.NEVER
               && (!isStreamed || rows.cell(Columns.ACCEPTED, row) >= least)
+              && (isStreamed || rows.cell(Columns.ACCEPTED, row) > stagedErasedAt)
               && ids.contains(RowId.of(rows, row))
               && !ErasedRows.covers(
                   erasedAt,

@@ -42,6 +42,8 @@ public final class Visibility {
   /** Of the entity in focus. */
   private long erasedAt = Times.BEGINNING;
 
+  private long stagedErasedAt = Times.BEGINNING;
+
   private long expiredBefore = Times.BEGINNING;
   private long expiredBy;
 
@@ -58,6 +60,7 @@ public final class Visibility {
     beforeUpgrade = false;
     awaited = Awaited.NONE;
     erasedAt = Times.BEGINNING;
+    stagedErasedAt = Times.BEGINNING;
     expiredBefore = Times.BEGINNING;
     recentId = LoadState.STREAMED;
     return this;
@@ -95,6 +98,8 @@ public final class Visibility {
   /** From here on, the rows that an entity's erasure covers were never accepted. */
   public void heedErasure(Table table, EntityKey entity) {
     erasedAt = table.erased().erasedAt(entity, acceptedBy);
+    stagedErasedAt =
+        erasedAt == Times.BEGINNING ? erasedAt : table.erased().stagedErasedAt(entity, acceptedBy);
   }
 
   /** The first event time from one on that the entity's erasure leaves. */
@@ -206,6 +211,9 @@ public final class Visibility {
     }
     if (load == null) {
       return rows.cell(Columns.ACCEPTED, row);
+    }
+    if (stagedErasedAt != Times.BEGINNING && rows.cell(Columns.ACCEPTED, row) <= stagedErasedAt) {
+      return Times.NEVER;
     }
     if (!isSimulated(load)) {
       return load.publishedAt();

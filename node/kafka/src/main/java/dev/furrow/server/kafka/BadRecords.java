@@ -3,7 +3,7 @@ package dev.furrow.server.kafka;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.Table;
-import dev.furrow.core.ErasedRows;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
@@ -93,24 +93,38 @@ final class BadRecords {
       return reject;
     }
     countGood(record);
-    long writtenAt = record.timestamp() < 0 ? Times.NEVER : reject.time();
-    if (ErasedRows.covers(
-        context.destination().erasedAt(mark.entity()), mark.latest(), writtenAt)) {
+    Erasure erasure = context.destination().erased().findLast(mark.entity());
+    if (erasure != null && !outlives(erasure, mark, record)) {
       return null;
     }
+    Reject kept = erasure == null ? reject : reject.sentAfter(erasure.at());
     context.checkPlace(mark.entity(), record.partition());
     long completeFrom =
         Objects.requireNonNull(context.assignment().table().stream()).completeFrom();
     boolean isDatedWithin =
         mark.row() == null ? mark.earliest() >= completeFrom : mark.row().time() >= completeFrom;
     if (!isView && !isDatedWithin && isBeforeTheTable(record)) {
-      return reject;
+      return kept;
     }
     if (feeds.of(mark.entity().hash(), record) instanceof ShardFeed feed) {
       feed.mark(mark, reject.provenance().key());
-      return reject.markedBy(mark);
+      return kept.markedBy(mark);
     }
     return null;
+  }
+
+  /** It is judged as its row would have been. */
+  private boolean outlives(Erasure erasure, RejectMark mark, ConsumerRecord<?, ?> record) {
+    long dated = mark.row() == null ? mark.latest() : mark.row().time();
+    // A later change may move a row that came since, however far back it is dated.
+    if (mark.latest() <= erasure.at()
+        || Math.max(dated, LogSampler.timeOf(record)) <= erasure.at()) {
+      return false;
+    }
+    return feeds.of(mark.entity().hash(), record) instanceof ShardFeed feed
+        && !context
+            .destination()
+            .isTakenBy(erasure, record, dated, feed.watermark(record.partition()));
   }
 
   /** Whether it may be meant for a stored row, which may have any time. */

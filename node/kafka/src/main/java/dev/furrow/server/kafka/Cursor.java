@@ -1,6 +1,8 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
@@ -234,12 +236,21 @@ final class Cursor implements AutoCloseable {
       clocks.event(record.partition(), row.eventTime(), record.timestamp(), now);
     }
     ShardFeed feed = feedOf(row.entityHash(), record);
-    if (feed == null || context.destination().hasErased(row, record.timestamp(), now)) {
+    if (feed == null) {
       return false;
+    }
+    long writtenFrom = feed.watermark(record.partition());
+    long readAt = now;
+    if (erasureBefore(row) instanceof Erasure erasure) {
+      if (context.destination().isTakenBy(erasure, record, row.eventTime(), writtenFrom)) {
+        return false;
+      }
+      writtenFrom = Math.max(writtenFrom, erasure.at() + 1);
+      readAt = Math.max(now, erasure.at() + 1);
     }
     if (Provenances.isNeeded(context.assignment(), row)) {
       Provenance source =
-          Provenances.of(record, topic.identity(), feed.watermark(record.partition()), now)
+          Provenances.of(record, topic.identity(), writtenFrom, readAt)
               .inTurn(context.assignment().level().isAtLeast(Level.V0_5));
       Form form =
           record.value() == null ? Form.TOMBSTONE : Form.of(row, context.decoder().saidDeleted());
@@ -250,6 +261,16 @@ final class Cursor implements AutoCloseable {
       endRound();
     }
     return true;
+  }
+
+  /** A row that is dated up to its erasure is for the shard to drop. */
+  private @Nullable Erasure erasureBefore(Row row) {
+    ErasedRows erased = context.destination().erased();
+    return erased.mayHave(row.entityHash())
+            && erased.findLast(row.entityKey()) instanceof Erasure erasure
+            && row.eventTime() > erasure.at()
+        ? erasure
+        : null;
   }
 
   /** Turns what was taken into one write for each shard. */

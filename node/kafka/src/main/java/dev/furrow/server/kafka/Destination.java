@@ -1,12 +1,12 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.tables.UnnamedFields;
-import dev.furrow.core.EntityKey;
-import dev.furrow.core.Times;
-import dev.furrow.core.rows.Row;
+import dev.furrow.core.ErasedRows;
+import dev.furrow.core.Erasure;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Where a reader puts what it reads. */
 interface Destination {
@@ -25,14 +25,14 @@ interface Destination {
   /** Hears of a record outside its partition's range. It throws if no offset may pass that. */
   default void noteStray() {}
 
-  /** Whether a record's row is in the {@link ErasedBacklog}. */
-  default boolean hasErased(Row row, long stampMillis, long now) {
-    return false;
+  default ErasedRows erased() {
+    return ErasedRows.NONE;
   }
 
-  /** The entity's last erasure, or {@link Times#BEGINNING}. */
-  default long erasedAt(EntityKey entity) {
-    return Times.BEGINNING;
+  /** See {@link ErasedBacklog#takes}. */
+  default boolean isTakenBy(
+      Erasure erasure, ConsumerRecord<?, ?> record, long eventTime, long watermark) {
+    return false;
   }
 
   /** Notes that so many new rows went to the feeds. */

@@ -6,6 +6,7 @@ import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Erasure;
+import dev.furrow.core.Level;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
@@ -16,6 +17,7 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +27,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,7 +41,37 @@ public final class ErasedRejects {
           .map(Pattern::compile)
           .toList();
 
+  /** What stands between quotes that are not escaped. */
+  private static final Pattern QUOTED = Pattern.compile("(?:[^\"\\\\]++|\\\\.)++");
+
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|[\"\\\\/bfnrt])");
+
+  /** A wrong one may be why it was rejected. */
+  private static final List<Charset> CHARSETS =
+      List.of(
+          StandardCharsets.UTF_8,
+          StandardCharsets.ISO_8859_1,
+          StandardCharsets.UTF_16LE,
+          StandardCharsets.UTF_16BE);
+
+  /** Each encoding doubles the backslashes, so no real record has had as many. */
+  private static final int MOST_ENCODINGS = 8;
+
   private ErasedRejects() {}
+
+  /** Whether it went with its entity, though a purge may have yet to remove it. */
+  static boolean has(Reject reject, int table, Catalog catalog) {
+    return reject.entity() instanceof String key
+        && cameBy(catalog.erased(table).erasedAt(EntityKey.of(key), Times.NEVER), reject, catalog);
+  }
+
+  static boolean cameBy(long erasedAt, Reject reject, Catalog catalog) {
+    long sentAt =
+        catalog.cluster().follows(Level.V0_5, reject.firstFiledAt())
+            ? Math.max(reject.time(), reject.provenance().writtenAt())
+            : reject.time();
+    return ErasedRows.covers(erasedAt, sentAt, reject.firstFiledAt());
+  }
 
   /** It takes the rejects of erased entities, and all that were replayed or discarded. */
   public static Removal.Rule rule(ShardStore store, Catalog catalog, Purge purge) {
@@ -53,7 +87,8 @@ public final class ErasedRejects {
                   : catalog
                       .erased(Quarantine.tableOf(row.entity()))
                       .erasedAt(EntityKey.of(entity), purge.through());
-          if (!ErasedRows.covers(erasedAt, row.eventTime(), row.acceptedAt())) {
+          if (erasedAt == Times.BEGINNING
+              || !cameBy(erasedAt, Reject.of(row, row.acceptedAt(), Set.of()), catalog)) {
             kept.add(identity(row.entity(), row.eventTime(), row.id()));
           }
         });
@@ -130,20 +165,54 @@ public final class ErasedRejects {
   }
 
   private static Stream<Long> erasuresSpeltIn(Reject reject, ErasedRows erased, long by) {
-    return keysIn(reject)
-        .flatMap(
-            key -> erased.keyTypes().stream().map(type -> erased.keys().erasedAt(type, key, by)));
+    Stream<Long> ofItsOwnKey =
+        erased
+            .keys()
+            .ofHash(reject.provenance().key())
+            .filter(one -> one.at() <= by && erased.keyTypes().contains(one.entityType()))
+            .map(Erasure::at);
+    return Stream.concat(
+        ofItsOwnKey,
+        keysIn(reject)
+            .flatMap(
+                key ->
+                    erased.keyTypes().stream().map(type -> erased.keys().erasedAt(type, key, by))));
   }
 
   private static Stream<EntityKey> keysIn(Reject reject) {
     // Only the reason has a tombstone's key.
-    String text =
-        reject.size() == 0 ? reject.reason() : new String(reject.value(), StandardCharsets.UTF_8);
-    return SPELLINGS.stream()
-        .flatMap(spelling -> spelling.matcher(text).results())
-        .map(found -> found.group().getBytes(StandardCharsets.UTF_8))
+    Stream<String> texts =
+        reject.size() == 0
+            ? Stream.of(reject.reason())
+            : CHARSETS.stream().map(charset -> new String(reject.value(), charset));
+    return texts
+        .distinct()
+        .flatMap(
+            text -> Stream.iterate(text, ErasedRejects::unescaped).limit(MOST_ENCODINGS).distinct())
+        .flatMap(ErasedRejects::spellingsIn)
+        .map(spelling -> spelling.getBytes(StandardCharsets.UTF_8))
         .filter(bytes -> bytes.length <= EntityKey.MAX_BYTES)
         .map(EntityKey::ofCanonical);
+  }
+
+  private static Stream<String> spellingsIn(String text) {
+    return Stream.concat(
+        SPELLINGS.stream()
+            .flatMap(spelling -> spelling.matcher(text).results())
+            .map(MatchResult::group),
+        QUOTED.matcher(text).results().map(found -> unescaped(found.group())));
+  }
+
+  /** No JSON parser will do, since the text may be anything. */
+  private static String unescaped(String text) {
+    return ESCAPE
+        .matcher(text)
+        .replaceAll(
+            escape ->
+                Matcher.quoteReplacement(
+                    escape.group(1) instanceof String hex
+                        ? Character.toString(Integer.parseInt(hex, 16))
+                        : escape.group().replace("\\/", "/").translateEscapes()));
   }
 
   private static void forEachStanding(

@@ -193,6 +193,12 @@ record Reject(
         Stream.concat(marks.stream(), other.marks.stream()).collect(Collectors.toSet()));
   }
 
+  /** Notes that it came after a time, whatever its timestamp says. */
+  Reject sentAfter(long earlier) {
+    Provenance later = provenance.writtenFrom(Math.max(provenance.writtenAt(), earlier + 1));
+    return new Reject(time, topic, later, reason, size, value, firstFiledAt, filedAt, marks);
+  }
+
   /** The filing that goes before this mark. */
   Reject markedBy(RejectMark mark) {
     return new Reject(

@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka;
 
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -83,6 +84,7 @@ final class RejectReplay {
 
       page.stream()
           .filter(reject -> reject.firstFiledAt() <= askedAt)
+          .filter(reject -> !ErasedRejects.has(reject, table.id(), timeline.catalog()))
           .forEach(reject -> fates.put(reject, decode(table, decoder, reject, valid, fields)));
       fields.settle();
       valid.store().forEach(reject -> fates.put(reject, Fate.STORED));
@@ -103,6 +105,17 @@ final class RejectReplay {
         counts.getOrDefault(Fate.CONFLICTING, 0L));
   }
 
+  /** Its entity may not have been readable before. A shard goes only by the row's date. */
+  private boolean isErasedAhead(Table table, Reject reject, Row row) {
+    if (timeline.catalog().erased(table.id()).findLast(row.entityKey()) instanceof Erasure erasure
+        && row.eventTime() > erasure.at()
+        && ErasedRejects.cameBy(erasure.at(), reject, timeline.catalog())) {
+      ErasedBacklog.markLack(timeline, erasure, row.eventTime());
+      return true;
+    }
+    return false;
+  }
+
   /** Gives the reject's fate unless {@code valid} goes on to store it. */
   private Fate decode(
       Table table, RecordDecoder decoder, Reject reject, ReplayPage valid, FieldWatch fields) {
@@ -112,7 +125,7 @@ final class RejectReplay {
     }
     try {
       Row row = decoder.row(value, timeline.now());
-      if (decoder.isSkipped()) {
+      if (decoder.isSkipped() || isErasedAhead(table, reject, row)) {
         return Fate.STORED; // There is nothing of it to store.
       }
       fields.check(row, reject.time());

@@ -7,10 +7,8 @@ import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
-import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
-import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.replication.Shards;
@@ -123,16 +121,7 @@ final class RejectRoutes implements RouteGroup {
         page.rejects().forEach(reject -> found.merge(reject, reject, Reject::alsoFiledAs));
         more |= page.more();
       }
-      ErasedRows erased = catalog.erased(table.id());
-      found
-          .values()
-          .removeIf(
-              reject ->
-                  reject.entity() instanceof String key
-                      && ErasedRows.covers(
-                          erased.erasedAt(EntityKey.of(key), Times.NEVER),
-                          reject.time(),
-                          reject.firstFiledAt()));
+      found.values().removeIf(reject -> ErasedRejects.has(reject, table.id(), catalog));
       disclosures.recordAll(
           new Grant(request.actor(), Way.REJECT, Restrictions.on(catalog, table), time),
           found.values().stream()

@@ -4,11 +4,10 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.UnnamedFields;
-import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
-import dev.furrow.core.Times;
-import dev.furrow.core.rows.Row;
 import dev.furrow.registry.Command;
 import dev.furrow.server.ingest.NamedFields;
 import dev.furrow.timeline.Timeline;
@@ -17,6 +16,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** The destination of a partition's owner: the shards, the quarantine and the table's gaps. */
 final class Storing implements Destination {
@@ -108,13 +108,14 @@ final class Storing implements Destination {
   }
 
   @Override
-  public boolean hasErased(Row row, long stampMillis, long now) {
-    return ErasedBacklog.has(row, stampMillis, timeline.catalog(), table.id(), now);
+  public ErasedRows erased() {
+    return timeline.catalog().erased(table.id());
   }
 
   @Override
-  public long erasedAt(EntityKey entity) {
-    return timeline.catalog().erased(table.id()).erasedAt(entity, Times.NEVER);
+  public boolean isTakenBy(
+      Erasure erasure, ConsumerRecord<?, ?> record, long eventTime, long watermark) {
+    return new ErasedBacklog(timeline, table, watch).takes(erasure, record, eventTime, watermark);
   }
 
   @Override

@@ -23,6 +23,12 @@ interface TopicFacts {
   /** A time by which the partition was seen to have reached an offset, or {@code Times.NEVER}. */
   long reachedBy(int partition, long offset);
 
+  /** Whether the partition was seen to end before a record, after an erasure at that time. */
+  boolean cameAfterErasure(int partition, long offset, long erasedAt);
+
+  /** Whether the partition was seen to have a record by that time. */
+  boolean cameBy(int partition, long offset, long time);
+
   /** Where a partition starts, with the epoch that a consumer's own lookup leaves out; waits. */
   Position oldest(int partition);
 

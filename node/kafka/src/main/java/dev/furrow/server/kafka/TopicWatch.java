@@ -72,6 +72,10 @@ final class TopicWatch implements TopicFacts, AutoCloseable {
 
   private final Map<Integer, Answer> lastAnswered = new HashMap<>();
   private final Sightings sightings = new Sightings();
+  private final ErasureOffsets erasureOffsets = new ErasureOffsets();
+
+  /** By partition, the newest erasure when its last probe was made. */
+  private final Map<Integer, Long> erasedBeforeProbe = new HashMap<>();
 
   private final Admin admin;
   private @Nullable CompletableFuture<Map<Integer, Start>> starts;
@@ -167,6 +171,16 @@ final class TopicWatch implements TopicFacts, AutoCloseable {
     long seenAt = sightings.reachedBy(partition, offset);
     long createdAt = assignment.table().createdAt();
     return seenAt < createdAt + LossRecorder.MOMENT ? Math.min(seenAt, createdAt) : seenAt;
+  }
+
+  @Override
+  public boolean cameAfterErasure(int partition, long offset, long erasedAt) {
+    return erasureOffsets.lastBefore(partition, offset) >= erasedAt;
+  }
+
+  @Override
+  public boolean cameBy(int partition, long offset, long time) {
+    return sightings.reachedBy(partition, offset + 1) <= time;
   }
 
   /**
@@ -354,13 +368,17 @@ final class TopicWatch implements TopicFacts, AutoCloseable {
     boolean isOverdue = now - probedAt > BEATS_PER_PROBE * StreamBeat.PERIOD_NANOS;
     long dueAt = isOverdue ? now : beforeProbedBeat(now, StreamBeat.PERIOD_NANOS * 3 / 4);
     long[] promised = promises.get();
+    long erasedAt = timeline.catalog().erasures().newestAt();
     for (int at : topic.own()) {
       if (!probes.containsKey(at)
-          && (isCaughtUp() || !confirmations.isNewest(at, promised))
+          && (isCaughtUp()
+              || !confirmations.isNewest(at, promised)
+              || !cameAfterErasure(at, Long.MAX_VALUE, erasedAt))
           && brokers.leaderOf(at) instanceof EndProbes leader) {
         Probe probe =
             new Probe(assignment.topicPartition(at), dueAt, promises, new CompletableFuture<>());
         probes.put(at, probe);
+        erasedBeforeProbe.put(at, erasedAt);
         leader.add(probe);
         probedAt = dueAt;
       }
@@ -391,6 +409,8 @@ final class TopicWatch implements TopicFacts, AutoCloseable {
       return;
     }
     sightings.note(partition, probe.end(), timeline.now());
+    erasureOffsets.note(
+        partition, probe.end().offset(), Objects.requireNonNull(erasedBeforeProbe.get(partition)));
     Answer before = lastAnswered.put(partition, probe);
     // A deposed leader has no followers, so its end can't grow.
     boolean grows =

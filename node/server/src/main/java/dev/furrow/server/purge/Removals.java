@@ -79,7 +79,7 @@ final class Removals implements Removal {
       case TableSchema.DISCLOSURES_ID ->
           ofLog(
               Disclosure.TABLE,
-              hashesIn(catalog.tables(), inLogs),
+              hashesOfDisclosures(),
               (erased, row) -> erased.test(Disclosure.of(row)));
       case TableSchema.REJECTS_ID -> ErasedRejects.rule(store, catalog, purge);
       case TableSchema.REJECT_MARKS_ID -> this::ofRejectMarks;
@@ -96,6 +96,15 @@ final class Removals implements Removal {
     };
   }
 
+  /** A model's subject may have no table. */
+  private List<HashRange> hashesOfDisclosures() {
+    List<HashRange> ofTables = hashesIn(catalog.tables(), inLogs);
+    return ofTables.contains(HashRange.ALL)
+            || !catalog.cluster().follows(Level.V0_5, purge.instant())
+        ? ofTables
+        : places(inLogs, _ -> true);
+  }
+
   private Rule ofTable(Table table) {
     ErasedRows erased = catalog.erased(table.id());
     Map<Long, LoadState> loads =
@@ -105,20 +114,22 @@ final class Removals implements Removal {
         hashesIn(List.of(table), unfinished),
         entity -> {
           long erasedAt = erased.erasedAt(entity, purge.through());
+          long stagedErasedAt = erased.stagedErasedAt(entity, purge.through());
           return erasedAt == Times.BEGINNING
               ? null
-              : row -> goes(row, loads.get(row.loadId()), erasedAt);
+              : row -> goes(row, loads.get(row.loadId()), erasedAt, stagedErasedAt);
         });
   }
 
   /** A load that is pending keeps its rows, since they are counted before it is published. */
-  private boolean goes(Row row, @Nullable LoadState load, long erasedAt) {
+  private boolean goes(Row row, @Nullable LoadState load, long erasedAt, long stagedErasedAt) {
     if (load == null) {
       return ErasedRows.covers(erasedAt, row.eventTime(), row.acceptedAt());
     }
     return load.abandoned()
         || (load.publishedAt() <= purge.instant()
-            && ErasedRows.covers(erasedAt, row.eventTime(), load.publishedAt()));
+            && (row.acceptedAt() <= stagedErasedAt
+                || ErasedRows.covers(erasedAt, row.eventTime(), load.publishedAt())));
   }
 
   private Rule ofLog(
@@ -134,7 +145,7 @@ final class Removals implements Removal {
               .allMatch(way -> way.erasedAt(entity, purge.through()) == Times.BEGINNING)) {
             return null;
           }
-          ErasedDecisions erased = new ErasedDecisions(catalog, purge.through());
+          ErasedDecisions erased = new ErasedDecisions(catalog, purge);
           return row -> goes.test(erased, row.copy(entity, log.fields().size()));
         });
   }

@@ -154,9 +154,13 @@ public final class DecisionRoutes implements RouteGroup {
             (model, ofModel) -> {
               Restrictions restrictions = Restrictions.onInputs(catalog, catalog.model(model));
               if (restrictions.admit(actor)) {
-                disclosures.recordAll(
-                    new Grant(actor, Way.DECISION, restrictions, timeline.time()),
-                    ofModel.stream().map(Decision::entity));
+                ofModel.stream()
+                    .collect(Collectors.groupingBy(new Subjects(catalog)::keyTypeOf))
+                    .forEach(
+                        (type, alike) ->
+                            disclosures.recordAll(
+                                new Grant(actor, Way.DECISION, restrictions, timeline.time(), type),
+                                alike.stream().map(Decision::entity)));
               } else {
                 withheld.add(model);
               }
@@ -178,7 +182,8 @@ public final class DecisionRoutes implements RouteGroup {
                 explainer.discloseReasons(
                     alike,
                     disclosures,
-                    new Grant(actor, Way.DECISION, restrictions, timeline.time()));
+                    new Grant(actor, Way.DECISION, restrictions, timeline.time())
+                        .forKeysOf(new Subjects(catalog).keyTypeOf(alike.getFirst())));
               } else {
                 withheldDigests.add(digest);
               }
@@ -213,7 +218,9 @@ public final class DecisionRoutes implements RouteGroup {
     if (decision.inputs() != null && catalog.findModel(decision.model()) instanceof Model model) {
       restrictions = restrictions.and(Restrictions.onInputs(catalog, model));
     }
-    Grant grant = new Grant(request.actor(), Way.EXPLANATION, restrictions, decision.asOf());
+    Grant grant =
+        new Grant(request.actor(), Way.EXPLANATION, restrictions, decision.asOf())
+            .forKeysOf(new Subjects(catalog).keyTypeOf(decision));
     if (refused) {
       disclosures.recordAll(grant, Stream.of(decision.entity()));
       return Response.json(new Refusal(decision, new Subjects(catalog).of(decision).orElse(null)));

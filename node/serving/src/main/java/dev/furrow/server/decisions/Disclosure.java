@@ -1,5 +1,6 @@
 package dev.furrow.server.decisions;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
@@ -10,12 +11,14 @@ import dev.furrow.server.http.Disclosures;
 import dev.furrow.store.RowVersion;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * That a token was given one entity's values from restricted sources or views.
  *
  * @param time when it was given them
  * @param asOf their acceptance time
+ * @param keyType as in a {@link Disclosures.Grant}; null before level 5
  */
 public record Disclosure(
     DecisionId id,
@@ -25,7 +28,8 @@ public record Disclosure(
     String team,
     Disclosures.Way way,
     List<String> targets,
-    @Micros long asOf)
+    @Micros long asOf,
+    @JsonIgnore @Nullable String keyType)
     implements Logged {
 
   /** Fields are stored by position, so new ones go last. */
@@ -39,7 +43,8 @@ public record Disclosure(
               new Field("team", FieldType.STRING),
               new Field("way", FieldType.STRING),
               new Field("targets", FieldType.STRING),
-              new Field("as_of", FieldType.LONG)));
+              new Field("as_of", FieldType.LONG),
+              new Field("key_type", FieldType.STRING)));
 
   @Override
   public long weight() {
@@ -50,7 +55,7 @@ public record Disclosure(
   public Row writeTo(Row row) {
     row.clear().entity(entity).time(time).id(id.serial());
     row.setString(0, caller).setString(1, team).setString(2, way.name());
-    return row.setString(3, String.join(" ", targets)).set(4, asOf);
+    return row.setString(3, String.join(" ", targets)).set(4, asOf).setString(5, keyType);
   }
 
   public static Disclosure of(RowVersion row) {
@@ -62,6 +67,7 @@ public record Disclosure(
         Decision.text(row, 1),
         Disclosures.Way.valueOf(Decision.text(row, 2)),
         List.of(Decision.text(row, 3).split(" ", -1)),
-        (Long) Objects.requireNonNull(row.value(4)));
+        (Long) Objects.requireNonNull(row.value(4)),
+        (String) row.value(5));
   }
 }

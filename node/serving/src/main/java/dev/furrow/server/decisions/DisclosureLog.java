@@ -3,6 +3,7 @@ package dev.furrow.server.decisions;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.http.Disclosures.Grant;
 import dev.furrow.timeline.Timeline;
@@ -11,9 +12,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Turns what calls give out into entries, one for each entity. */
@@ -33,7 +36,7 @@ public record DisclosureLog(Timeline timeline, ShardedLog<Disclosure> log) imple
     if (grant.restrictions().isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    List<Disclosure> entries = entries(grant, grant.restrictions().targets(), entity);
+    List<Disclosure> entries = entries(grant, targetsByKeyType(grant), entity);
     CompletableFuture<Void> stored =
         CompletableFuture.allOf(
             entries.stream().map(log::record).toArray(CompletableFuture<?>[]::new));
@@ -52,7 +55,7 @@ public record DisclosureLog(Timeline timeline, ShardedLog<Disclosure> log) imple
     if (grant.restrictions().isEmpty()) {
       return;
     }
-    List<String> targets = grant.restrictions().targets();
+    Map<String, List<String>> targets = targetsByKeyType(grant);
     Set<CompletableFuture<Void>> storing = Collections.newSetFromMap(new IdentityHashMap<>());
     long bytes = 0;
     for (EntityKey entity : entities.distinct().toList()) {
@@ -76,21 +79,39 @@ public record DisclosureLog(Timeline timeline, ShardedLog<Disclosure> log) imple
     storing.clear();
   }
 
-  private List<Disclosure> entries(Grant grant, List<String> targets, EntityKey entity) {
+  /** One key's history may span tables of several types, whose erasures are separate. */
+  private Map<String, List<String>> targetsByKeyType(Grant grant) {
+    List<String> targets = grant.restrictions().targets();
+    return grant.keyType() instanceof String type
+        ? Map.of(type, targets)
+        : targets.stream()
+            .collect(
+                Collectors.groupingBy(
+                    table ->
+                        String.join("|", timeline.catalog().table(table).schema().keyColumns())));
+  }
+
+  private List<Disclosure> entries(
+      Grant grant, Map<String, List<String>> byType, EntityKey entity) {
     long time = timeline.time();
+    boolean isTyped = timeline.catalog().cluster().level().isAtLeast(Level.V0_5);
     List<Disclosure> entries = new ArrayList<>(1);
-    for (int from = 0; from < targets.size(); from += TARGETS_PER_ENTRY) {
-      entries.add(
-          new Disclosure(
-              DecisionId.next(entity, time),
-              entity,
-              time,
-              grant.recipient().name(),
-              grant.recipient().team(),
-              grant.way(),
-              targets.subList(from, Math.min(targets.size(), from + TARGETS_PER_ENTRY)),
-              grant.asOf()));
-    }
+    byType.forEach(
+        (type, targets) -> {
+          for (int from = 0; from < targets.size(); from += TARGETS_PER_ENTRY) {
+            entries.add(
+                new Disclosure(
+                    DecisionId.next(entity, time),
+                    entity,
+                    time,
+                    grant.recipient().name(),
+                    grant.recipient().team(),
+                    grant.way(),
+                    targets.subList(from, Math.min(targets.size(), from + TARGETS_PER_ENTRY)),
+                    grant.asOf(),
+                    isTyped ? type : null));
+          }
+        });
     return entries;
   }
 }

@@ -1,12 +1,17 @@
 package dev.furrow.server.decisions;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
+import dev.furrow.server.http.Disclosures.Grant;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which entries of the logs went with an entity: those about it, up to its erasure. Another's
@@ -16,33 +21,91 @@ public final class ErasedDecisions {
   private final Catalog catalog;
   private final Subjects subjects;
   private final long through;
+  private final boolean isByType;
 
   public ErasedDecisions(Catalog catalog) {
-    this(catalog, Times.NEVER);
+    this(catalog, Times.NEVER, catalog.cluster().level().isAtLeast(Level.V0_5));
   }
 
-  /** Counts only the erasures up to a time. */
-  public ErasedDecisions(Catalog catalog, long through) {
+  /** What one purge takes, which is the same on every copy. */
+  public ErasedDecisions(Catalog catalog, Purge purge) {
+    this(catalog, purge.through(), catalog.cluster().follows(Level.V0_5, purge.instant()));
+  }
+
+  private ErasedDecisions(Catalog catalog, long through, boolean isByType) {
+    this.isByType = isByType;
     this.through = through;
     this.catalog = catalog;
     subjects = new Subjects(catalog);
   }
 
   public boolean test(Decision decision) {
-    return decision.asOf() <= catalog.erasures().newestAt()
-        && isErased(
-            List.of(subjects.of(decision).orElse(Catalog.UNNAMED_TYPE)),
-            decision.entity(),
-            decision.asOf());
+    if (decision.asOf() > catalog.erasures().newestAt()) {
+      return false;
+    }
+    return subjects
+        .of(decision)
+        .map(type -> isErased(List.of(type), decision.entity(), decision.asOf()))
+        .orElseGet(() -> isErasedAsAnyType(decision.entity(), decision.asOf()));
   }
 
   public boolean test(Disclosure disclosure) {
-    return disclosure.time() <= catalog.erasures().newestAt()
-        && disclosure.targets().stream()
-            .anyMatch(target -> isErased(keyTypes(target), disclosure.entity(), disclosure.time()));
+    EntityKey key = disclosure.entity();
+    long time = disclosure.time();
+    if (time > catalog.erasures().newestAt()) {
+      return false;
+    }
+    if (!isByType) {
+      return disclosure.targets().stream()
+          .anyMatch(target -> isErased(typesBy040(target), key, time));
+    }
+    return (disclosure.keyType() instanceof String stored
+            ? List.of(stored)
+            : possibleTypes(disclosure))
+        .stream()
+            .anyMatch(
+                type ->
+                    type.equals(Grant.ANY_TYPE)
+                        ? isErasedAsAnyType(key, time)
+                        : isErased(List.of(type.split("\\|", -1)), key, time));
   }
 
-  private List<String> keyTypes(String target) {
+  /** Of an entry from before level 5. A derived view's may be under any subject of a model. */
+  private List<String> possibleTypes(Disclosure disclosure) {
+    List<String> ofTables =
+        disclosure.targets().stream()
+            .flatMap(target -> Stream.ofNullable(tableOf(target)))
+            .map(table -> String.join("|", table.schema().keyColumns()))
+            .toList();
+    return !ofTables.isEmpty()
+        ? ofTables
+        : Stream.concat(
+                disclosure.targets().stream().map(target -> String.join("|", typesBy040(target))),
+                Stream.of(Grant.ANY_TYPE))
+            .toList();
+  }
+
+  private @Nullable Table tableOf(String target) {
+    return target.contains("@") && catalog.findView(ViewId.parse(target)) instanceof View view
+        ? (view.tableId() == View.NO_TABLE ? null : catalog.table(view.tableId()))
+        : catalog.findTable(target);
+  }
+
+  /** An erasure from before level 5 had to name the type that stands for none. */
+  private boolean isErasedAsAnyType(EntityKey key, long time) {
+    return catalog
+        .erasures()
+        .ofHash(key.hash())
+        .filter(one -> one.at() >= time && one.at() <= through)
+        .filter(
+            one ->
+                one.entityType().equals(Catalog.UNNAMED_TYPE)
+                    || catalog.cluster().follows(Level.V0_5, one.at()))
+        .anyMatch(one -> isErased(List.of(one.entityType()), key, time));
+  }
+
+  /** The guess of release 0.4.0, whose copies must lose the same entries. */
+  private List<String> typesBy040(String target) {
     if (catalog.findTable(target) instanceof Table table) {
       return table.schema().keyColumns();
     }

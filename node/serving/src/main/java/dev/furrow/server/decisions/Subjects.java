@@ -3,6 +3,7 @@ package dev.furrow.server.decisions;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.server.http.Disclosures.Grant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,11 @@ public final class Subjects {
     }
     return known.computeIfAbsent(
         new Decider(model.name(), number), by -> typeOf(model, by.version()));
+  }
+
+  /** The same, for a disclosure. */
+  public String keyTypeOf(Decision decision) {
+    return of(decision).orElse(Grant.ANY_TYPE);
   }
 
   /** A version that reads only inputs has the callers of the model's newest other one. */

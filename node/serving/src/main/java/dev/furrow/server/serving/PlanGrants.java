@@ -12,6 +12,7 @@ import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.http.Disclosures.Grant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -21,8 +22,11 @@ import java.util.stream.Stream;
 public record PlanGrants(Disclosures log, Grant whole, Catalog catalog, Plan plan) {
   /** Completes once all are stored. Never blocks. */
   public CompletableFuture<Void> record(EntityKey subject, Others found) {
-    if (whole.restrictions().isEmpty() || !plan.hasParts()) {
+    if (whole.restrictions().isEmpty()) {
       return log.record(whole, subject);
+    }
+    if (!plan.hasParts()) {
+      return log.record(whole.forKeysOf(subjectType()), subject);
     }
     List<CompletableFuture<Void>> stored = new ArrayList<>();
     forEach(
@@ -50,10 +54,11 @@ public record PlanGrants(Disclosures log, Grant whole, Catalog catalog, Plan pla
     for (int index = 0; index < plan.parts().size(); index++) {
       int number = index;
       PlanPart part = plan.parts().get(number);
-      Restrictions own = onKey(String.join("|", part.keyColumns()), part.refs(), derived);
+      String type = String.join("|", part.keyColumns());
+      Restrictions own = onKey(type, part.refs(), derived);
       onlyOfParts.addAll(own.rules());
       action.accept(
-          grantOf(own.rules()),
+          grantOf(type, own.rules()),
           found.stream().flatMap(one -> Stream.ofNullable(one.keys().get(number))));
     }
     if (plan.subject() instanceof String type && plan.hasParts()) {
@@ -61,6 +66,7 @@ public record PlanGrants(Disclosures log, Grant whole, Catalog catalog, Plan pla
     }
     action.accept(
         grantOf(
+            subjectType(),
             whole.restrictions().rules().stream()
                 .filter(rule -> !onlyOfParts.contains(rule))
                 .toList()),
@@ -80,7 +86,15 @@ public record PlanGrants(Disclosures log, Grant whole, Catalog catalog, Plan pla
         .reduce(Restrictions.on(catalog, read), Restrictions::and);
   }
 
-  private Grant grantOf(List<Restrictions.Rule> rules) {
-    return new Grant(whole.recipient(), whole.way(), new Restrictions(rules), whole.asOf());
+  private String subjectType() {
+    String named = plan.subject() != null ? plan.subject() : whole.keyType();
+    return named != null
+        ? named
+        : Objects.requireNonNullElse(catalog.findEntityOf(plan.refs()), Grant.ANY_TYPE);
+  }
+
+  private Grant grantOf(String keyType, List<Restrictions.Rule> rules) {
+    return new Grant(
+        whole.recipient(), whole.way(), new Restrictions(rules), whole.asOf(), keyType);
   }
 }
