@@ -21,14 +21,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Needs root, to mount a disk that is small enough to fill. */
 class FullDiskTest {
+  private static final Predicate<String> FAILING_COPY =
+      Pattern.compile("furrow_copies.*\"failing\".* 1.0").asMatchPredicate();
+
   @Test
   void loadsThenStreamsThenTheNightlyJobAreRefusedUntilThereIsRoom(@TempDir Path disk)
       throws Exception {
@@ -119,6 +125,56 @@ class FullDiskTest {
       }
     } finally {
       succeeds("umount", disk.toString());
+    }
+  }
+
+  @Test
+  void aNodeThatCannotWriteIsNotReadyUntilItCan(@TempDir Path dir) throws Exception {
+    LocalCluster.Options options =
+        LocalCluster.Options.defaults().shards(1).jvmOptions(List.of("-Xmx256m"));
+    LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), options);
+    Path disk = Path.of(cluster.node("n3").dataDir());
+    try (FurrowClient client = FurrowClient.connect(cluster.urls().getFirst(), cluster.token())) {
+      cluster.kill("n3");
+      assumeTrue(succeeds("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", disk.toString()));
+      cluster.startMissing();
+      new Owner(client)
+          .apply(
+              """
+              sources:
+                - {name: logins, team: cards, entity: borrower, id: id, time: at, watermark: caught_up,
+                   complete_from: 2020-01-01T00:00:00Z, fields: {device: string}}
+              """);
+      Object row =
+          Map.of("borrower", 1, "id", 1, "at", "2021-01-01T00:00:00Z", "device", "a".repeat(900));
+      Body rows = Body.json(Collections.nCopies(200, row));
+
+      assertThatIOException().isThrownBy(() -> fill(disk.resolve("filler"), -1));
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(
+              () -> {
+                client.write("logins", rows);
+                return askLastNode(cluster, "/metrics").body().lines().anyMatch(FAILING_COPY);
+              });
+
+      assertThat(askLastNode(cluster, "/ready").statusCode()).isEqualTo(503);
+      Files.delete(disk.resolve("filler"));
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> askLastNode(cluster, "/ready").statusCode() == 200);
+    } finally {
+      cluster.stop();
+      succeeds("umount", disk.toString());
+    }
+  }
+
+  private static HttpResponse<String> askLastNode(LocalCluster cluster, String path)
+      throws Exception {
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.send(
+          HttpRequest.newBuilder(URI.create(cluster.urls().getLast() + path)).build(),
+          HttpResponse.BodyHandlers.ofString());
     }
   }
 

@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.FurrowException;
 import dev.furrow.net.LocalNode;
+import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Request;
@@ -67,6 +68,9 @@ public final class HealthRoutes implements RouteGroup {
     }
     if (timeline.diskHangs()) {
       return "the node's disk does not answer";
+    }
+    if (shards.status().stream().anyMatch(copy -> copy.state() == CopyStatus.State.FAILING)) {
+      return "the node's disk is full or failing";
     }
     if (ownDisk.isSick()) {
       return "the node's disk reads much more slowly than the other nodes'";
