@@ -52,7 +52,8 @@ class LastDiskTest {
           .atMost(PATIENCE)
           .ignoreExceptions()
           .until(() -> hasApplied(client, survivor, accepted));
-      client.send(Request.post("/v1/nightly", Body.json(Map.of())).withTimeout(PATIENCE)).orThrow();
+      // Every copy saves for a backup.
+      CLUSTER.cli().text("backup", CLUSTER.dir().resolve("unused"));
     }
     nodes.stop();
     Disks.replace(timeline, older);
