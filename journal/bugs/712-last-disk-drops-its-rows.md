@@ -9,6 +9,8 @@
 **Fix.** The disk now has those too. From level 5 on, each node of a cluster of two or three keeps the newest catalog that it was fed, and no manifest changes before that is synced.
 A recovery takes that catalog whole, and each shard's position from the survivor's stores and write-ahead log. Entries whose cut never arrived get one in the lost time, which keeps them within their deadlines.
 
+**Failed attempt.** The replacement had to be a ruling's first change. Once an outage's record came before it, the recovery was refused, and the survivor stopped. `LastDiskTest` showed that.
+
 **Not chosen.** Keeping only the changes since the log's end. The chain breaks whenever a node is fed a whole catalog, and does not fit a log that ends in entries which were never committed.
 
 **What is left.**

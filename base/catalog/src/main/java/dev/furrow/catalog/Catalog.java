@@ -184,11 +184,14 @@ public final class Catalog {
     if (changes.isEmpty()) {
       return this;
     }
-    if (changes.getFirst() instanceof Change.Replace(byte[] image)) {
-      return decode(image).with(changes.subList(1, changes.size()));
-    }
     CatalogDraft draft = new CatalogDraft(this);
-    changes.forEach(draft::apply);
+    for (Change change : changes) {
+      if (change instanceof Change.Replace(byte[] image)) {
+        draft = new CatalogDraft(decode(image));
+      } else {
+        draft.apply(change);
+      }
+    }
     return draft.finish();
   }
 

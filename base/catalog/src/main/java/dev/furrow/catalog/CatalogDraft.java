@@ -130,7 +130,7 @@ final class CatalogDraft {
             : given;
     weigh(change);
     switch (shared(change)) {
-      case Change.Replace _ -> throw new IllegalArgumentException("a replacement comes first");
+      case Change.Replace _ -> throw new IllegalArgumentException("that needs a new draft");
       case Change.PutCluster(var created) -> cluster = created;
       case Change.PutNode(var node) -> nodes.put(node.name(), node);
       case Change.RemoveNode(var name) -> nodes.remove(name);

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** One step from a catalog to the next. A put replaces the record with the same key. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface Change {
-  /** The catalog becomes the one of this {@linkplain Catalog#encode image}. It comes first. */
+  /** The catalog becomes the one of this {@linkplain Catalog#encode image}. */
   record Replace(byte[] image) implements Change {}
 
   record PutCluster(ClusterRecord cluster) implements Change {}
