@@ -105,6 +105,16 @@ class GapCheckTest {
     assertThat(history.at(25, markedEmptyWindow(25)).objections(GAPS)).contains("nobody accepted");
   }
 
+  @Test
+  void aClosedGapThatALaterLossOpensMarksAgain() {
+    history
+        .at(32, closed(32))
+        .during(40, 49, new Fact.Loss(Fact.Loss.Cause.RETENTION))
+        .at(50, log(gap("open_gap", 12, 15), gap("close_gap", 32, 15), gap("resize_gap", 41, 41)))
+        .at(48, markedEmptyWindow(48));
+    assertThat(history.objections(GAPS)).isEmpty();
+  }
+
   private static Fact closed(int instant) {
     return new Fact.GapClosed(1, seconds(15), seconds(30), seconds(instant));
   }

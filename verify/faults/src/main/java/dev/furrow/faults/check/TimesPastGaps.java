@@ -6,7 +6,6 @@ import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.History;
 import dev.furrow.faults.history.Table;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -69,21 +68,25 @@ final class TimesPastGaps {
    */
   boolean explain(Fact.Tally tally) {
     long instant = tally.instant();
-    Map<Long, TimeRange> gaps = new HashMap<>();
-    states.stream()
-        .filter(one -> one.since() <= instant)
-        .forEach(one -> gaps.put(one.gap(), one.range()));
-    for (Fact.GapClosed close : closes) {
-      gaps.computeIfPresent(
-          close.id(), (_, logged) -> agrees(logged, close, instant) ? logged : null);
-    }
-    Collection<TimeRange> ranges = gaps.values();
+    Map<Long, State> gaps = new HashMap<>();
+    states.stream().filter(one -> one.since() <= instant).forEach(one -> gaps.put(one.gap(), one));
+    List<TimeRange> ranges =
+        gaps.values().stream().filter(gap -> standsAt(gap, instant)).map(State::range).toList();
     return tally.degraded()
         && tally.value() != null
         && ranges.stream().noneMatch(gap -> needsUnloaded(tally, gap.from(), gap.to()))
         && ranges.stream()
             .filter(gap -> gap.to() != Times.NEVER)
             .anyMatch(gap -> needsUnloaded(tally, gap.to(), gap.to() + MAX_FUTURE));
+  }
+
+  /** A later loss opens a closed gap again, under the same id. */
+  private boolean standsAt(State logged, long instant) {
+    return closes.stream()
+        .filter(close -> close.id() == logged.gap() && close.instant() >= logged.since())
+        .min(Comparator.comparingLong(Fact.GapClosed::instant))
+        .map(close -> agrees(logged.range(), close, instant))
+        .orElse(true);
   }
 
   private static boolean agrees(TimeRange logged, Fact.GapClosed close, long instant) {
