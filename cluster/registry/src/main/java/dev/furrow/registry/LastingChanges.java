@@ -128,7 +128,10 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
         // The restored instants were answered without it, and their purges have passed it by.
         long at = Math.max(one.at(), time + 1);
         lastOfKey.put(keyOf(one), at);
-        added.add(new Erasure(one.entityType(), one.place(), one.digest(), at, one.datedAhead()));
+        long reach = Math.max(one.datedAhead(), one.through(Times.NEVER) - one.at());
+        added.add(
+            new Erasure(
+                one.entityType(), one.place(), one.digest(), at, reach, one.takesStaged(), null));
       }
     }
     return added.stream()
