@@ -24,7 +24,8 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Over 1% of scoring requests take more than 15 ms"}
       - alert: FurrowStreamLagging
-        expr: max by (table) (furrow_stream_lag_seconds) > 5
+        # A node that is cut off lags alone, and gives no scores.
+        expr: max by (table) (furrow_stream_lag_seconds unless on (instance) furrow_proof_age_seconds > 5) > 5
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $labels.table }} is over 5 s behind, so strict models that use it refuse"}
@@ -54,7 +55,8 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The cluster's time is far from most nodes' clocks, so scores are stale"}
       - alert: FurrowNodeDown
-        expr: min(furrow_nodes_down) > 0
+        # A node that is cut off keeps the count that it last heard.
+        expr: max(furrow_nodes_down) > 0
         for: 2m
         labels: {severity: page}
         annotations: {summary: "A node is down, and some shards are a copy short"}
