@@ -61,10 +61,26 @@ final class Pipeline {
 
   /** The proposal's time must be later than that of any before it in this term. */
   CompletableFuture<Outcome> add(Proposal proposal) {
+    return append(decide(proposal));
+  }
+
+  /** The same for a term's first proposal, but a refusal is thrown, and nothing is logged. */
+  CompletableFuture<Outcome> addUnlessRefused(Proposal proposal) {
+    Draft.Decided decided = decide(proposal);
+    if (decided.result() instanceof Result.Refused refusal) {
+      throw new IllegalStateException(refusal.message());
+    }
+    return append(decided);
+  }
+
+  private Draft.Decided decide(Proposal proposal) {
     if (pending.isEmpty() && draft.time() != state.time()) {
       draft.reset();
     }
-    Draft.Decided decided = draft.decide(proposal);
+    return draft.decide(proposal);
+  }
+
+  private CompletableFuture<Outcome> append(Draft.Decided decided) {
     assert decided.after() == (pending.isEmpty() ? state.time() : pending.getLast().time());
     CompletableFuture<Outcome> reply = new CompletableFuture<>();
     pending.add(new Pending(decided.time(), decided.result(), reply));

@@ -30,7 +30,7 @@ final class Proposer {
     this.clock = clock;
   }
 
-  /** Puts this command before any other. */
+  /** Puts this command before any other. While it is refused, so are they. */
   void beginWith(Command command) {
     first = command;
   }
@@ -49,22 +49,26 @@ final class Proposer {
     if (!clock.isReady()) {
       return refuse(ErrorCode.UNAVAILABLE, "the registry's leader has yet to hear enough clocks");
     }
-    if (first instanceof Command due) {
-      first = null;
-      propose(due);
-    }
     if (pipeline.size() >= MAX_PENDING && !(command instanceof Command.Tick)) {
       return refuse(ErrorCode.OVERLOADED, "the registry has too many changes waiting");
     }
-    long time = clock.next(System.nanoTime() / 1_000);
     try {
-      return pipeline.add(
-          new Proposal(time, actor, key, command, Level.NEWEST, validity, !isSimulated));
+      if (first instanceof Command due) {
+        pipeline.addUnlessRefused(stamp(Actor.CLUSTER, null, due, Validity.UNLIMITED));
+        first = null;
+      }
+      return pipeline.add(stamp(actor, key, command, validity));
     } catch (RuntimeException e) {
-      // A rule's failure is a refusal, so this is a migration's. The log stays as it was.
-      LOG.error("The registry can't begin this release's level", e);
-      return refuse(ErrorCode.INTERNAL, "the registry can't begin this release's level");
+      // Any other rule's failure is a refusal. The log stays as it was.
+      String what = first == null ? "begin this release's level" : "record its recovery";
+      LOG.error("The registry can't {}", what, e);
+      return refuse(ErrorCode.INTERNAL, "the registry can't " + what);
     }
+  }
+
+  private Proposal stamp(Actor actor, @Nullable String key, Command command, Validity validity) {
+    long time = clock.next(System.nanoTime() / 1_000);
+    return new Proposal(time, actor, key, command, Level.NEWEST, validity, !isSimulated);
   }
 
   private static CompletableFuture<Outcome> refuse(ErrorCode code, String message) {

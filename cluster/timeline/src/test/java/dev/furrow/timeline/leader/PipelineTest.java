@@ -195,6 +195,22 @@ class PipelineTest {
         .isEqualTo(Levels.from(Level.V0_3).raisedTo(Level.OLDEST_RUN, state.time()));
   }
 
+  @Test
+  void nothingIsLoggedWhileTheCommandThatMustComeFirstFails() {
+    found();
+    EntryClock time =
+        new EntryClock(new Clocks(), 0, state.time(), System.nanoTime() / 1_000, true, 0);
+    Proposer proposer = new Proposer(elect(), time, true);
+    proposer.beginWith(new Command.RemoveNode("nobody"));
+
+    assertThat(proposer.propose(new Command.Tick(List.of()))).isCompletedExceptionally();
+    assertThat(sent).isEmpty();
+
+    proposer.beginWith(new Command.JoinNode("b", "host", 1, ""));
+    var _ = proposer.propose(new Command.Tick(List.of()));
+    assertThat(sent).hasSize(2);
+  }
+
   private void found() {
     var _ = propose(Actor.CLUSTER, null, CREATE);
     var epoch = new PlacementStep.NewEpoch(0, 0, "a", 1, List.of("a"));
