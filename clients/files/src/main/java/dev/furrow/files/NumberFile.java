@@ -60,7 +60,10 @@ public final class NumberFile {
     List<String> names = new ArrayList<>(header);
     Set<String> exact = Set.copyOf(header);
     for (String name : wanted) {
-      int index = exact.contains(name) ? -1 : ColumnNames.find(header, name);
+      int index =
+          exact.size() == header.size() && exact.contains(name)
+              ? -1
+              : ColumnNames.find(header, name);
       if (index >= 0 && !wanted.contains(header.get(index))) {
         names.set(index, name);
       }

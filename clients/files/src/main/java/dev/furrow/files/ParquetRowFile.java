@@ -8,6 +8,7 @@ import dev.furrow.core.rows.RowReader;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.duckdb.DuckDBChunkedResult;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBReadableVector;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows from Parquet, which DuckDB decodes a chunk at a time. */
 final class ParquetRowFile extends RowFile {
+  private static final Pattern FLAG_MEMBER = Pattern.compile("\\b__?deleted\\b");
+
   private final Duck duck = new Duck();
   private final Binding binding;
   private final ParquetColumn[] columns;
@@ -32,6 +35,14 @@ final class ParquetRowFile extends RowFile {
       String relation = source.relation();
       List<Duck.Column> header = duck.columns(relation);
       binding = Binding.of(source.names(), _ -> true, file, reader);
+      binding
+          .names()
+          .requireNoFlagInside(
+              name ->
+                  ColumnNames.has(source.names(), name)
+                      && FLAG_MEMBER
+                          .matcher(header.get(ColumnNames.find(source.names(), name)).type())
+                          .find());
       useFoldersWhereAbsent(binding.names(), binding::hasColumn);
       columns =
           binding.columns().stream()

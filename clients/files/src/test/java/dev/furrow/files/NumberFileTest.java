@@ -27,6 +27,13 @@ class NumberFileTest {
   }
 
   @Test
+  void twoColumnsOfPredictionsAreRefused() throws IOException {
+    Path file = Files.writeString(folder.resolve("rows.csv"), "a,prediction,prediction\n1,1,2\n");
+
+    assertThatThrownBy(() -> read(file)).hasMessageContaining("two columns are named prediction");
+  }
+
+  @Test
   void aCommentAmongTheRowsIsRefusedByItsLine() throws IOException {
     Path file = Files.writeString(folder.resolve("rows.csv"), "a,prediction\n1,1\n# note\n2,2\n");
 

@@ -25,6 +25,7 @@ public final class FlatColumns {
   private final Predicate<String> isGiven;
   private final Map<String, String> atPaths = new HashMap<>();
   private final Map<String, String> flags = new HashMap<>();
+  private final List<String> objects = new ArrayList<>();
   private final List<String> unreadFlags = new ArrayList<>();
 
   public FlatColumns(TableSchema table, Predicate<String> isGiven) {
@@ -52,6 +53,7 @@ public final class FlatColumns {
 
   /** Looks wherever a record may have a sign of a deletion. */
   private void findFlags(List<String> object, boolean holdsRow) {
+    objects.add(String.join(".", object));
     String inside = String.join(".", object) + ".";
     for (String flag : List.of(RowReader.DELETED, RowReader.DELETED_UPSTREAM)) {
       if (isGivenUndeclared(inside + flag)) {
@@ -99,9 +101,7 @@ public final class FlatColumns {
    */
   public FlatColumns requireNoNamesake(Collection<String> names, Predicate<String> isNested) {
     if (!unreadFlags.isEmpty()) {
-      throw FurrowException.badInput(
-          "the column %s may mark deletions, and is not read; drop it, and mark them in a column _deleted"
-              .formatted(unreadFlags.get(0)));
+      throw unreadFlag(unreadFlags.get(0));
     }
     List<String> flattened =
         atPaths.keySet().stream().filter(isGiven.negate()).map(this::nameOf).sorted().toList();
@@ -116,6 +116,21 @@ public final class FlatColumns {
           }
         });
     return this;
+  }
+
+  /** Refuses an object that was left whole beside the flattened columns, if it has a flag. */
+  public void requireNoFlagInside(Predicate<String> holdsFlag) {
+    for (String object : objects) {
+      if (isGivenUndeclared(object) && holdsFlag.test(object)) {
+        throw unreadFlag(object);
+      }
+    }
+  }
+
+  private static FurrowException unreadFlag(String column) {
+    return FurrowException.badInput(
+        "the column %s may mark deletions, and is not read; drop it, and mark them in a column _deleted"
+            .formatted(column));
   }
 
   private void requireFlat(String column, List<String> steps, Predicate<String> isNested) {

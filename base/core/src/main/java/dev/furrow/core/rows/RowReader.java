@@ -32,7 +32,7 @@ public final class RowReader {
   public static final String DELETED = "_deleted";
 
   /** The column by which Debezium marks a row that its database has deleted. */
-  static final String DELETED_UPSTREAM = "__deleted";
+  public static final String DELETED_UPSTREAM = "__deleted";
 
   /** The column that says when an imported row became known. */
   public static final String AVAILABLE_AT = "available_at";

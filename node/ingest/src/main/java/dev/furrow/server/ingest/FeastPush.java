@@ -71,6 +71,12 @@ public final class FeastPush implements RouteGroup {
             .requireNoNamesake(
                 df.keySet(),
                 name -> df.getOrDefault(name, List.of()).stream().anyMatch(JsonNode::isObject));
+    flat.requireNoFlagInside(
+        name ->
+            df.getOrDefault(name, List.of()).stream()
+                .anyMatch(
+                    object ->
+                        object.has(RowReader.DELETED) || object.has(RowReader.DELETED_UPSTREAM)));
     List<String> moved = flat.moved();
     Map<String, List<JsonNode>> columns = new LinkedHashMap<>(df);
     moved.forEach(name -> columns.remove(flat.nameOf(name)));

@@ -23,6 +23,10 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -217,6 +221,34 @@ class EveryWayInTest {
                 .hasMessageContaining("too large to be exact");
           }
         });
+  }
+
+  @Test
+  void aFlagInsideAnObjectBesideFlattenedColumnsIsRefused() throws SQLException {
+    String table = table(Rules.PLAIN, Way.PUSH);
+    Path file = folder.resolve("half.parquet");
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        Statement sql = duck.createStatement()) {
+      sql.execute(
+          "COPY (SELECT 0 AS dealer, 1 AS id, '%s' AS \"at\", 5 AS \"deal.terms.loan\", {'__deleted': true} AS deal) TO '%s'"
+              .formatted(AT, file));
+    }
+    Map<String, Object> row =
+        Map.of(
+            "dealer",
+            0,
+            "id",
+            1,
+            "at",
+            AT,
+            "deal.terms.loan",
+            5,
+            "deal",
+            Map.of("__deleted", true));
+
+    assertThatThrownBy(() -> send(table, file)).hasMessageContaining("deal may mark deletions");
+    assertThatThrownBy(() -> send(Way.PUSH, table, new LinkedHashMap<>(row)))
+        .hasMessageContaining("deal may mark deletions");
   }
 
   @Test
