@@ -32,7 +32,8 @@ final class Residence {
   Residence(Table table, LocalNeed need, Sight sight) {
     this.table = table;
     // A load of a source that has been a change feed looks up all its entities' events.
-    this.need = table.has(Companion.CHANGES) ? LocalNeed.EVERYTHING : need;
+    this.need =
+        table.has(Companion.CHANGES) || table.has(Companion.OUTDATED) ? LocalNeed.EVERYTHING : need;
     this.sight = sight;
     loads = table.loads(sight.loads());
     now = new Visibility().reset(loads, sight);

@@ -22,6 +22,7 @@ import dev.furrow.store.read.LatestRows;
 import dev.furrow.store.read.MovedRows;
 import dev.furrow.store.read.OldDeletions;
 import dev.furrow.store.read.OldDoubles;
+import dev.furrow.store.read.OutdatedRows;
 import dev.furrow.store.read.Prefetcher;
 import dev.furrow.store.read.RejectMarkFinder;
 import dev.furrow.store.read.ValueFinder;
@@ -65,6 +66,7 @@ public final class Reader implements StoreReader {
   private ValueFinder latest;
   private OldDeletions oldDeletions;
   private MovedRows moved;
+  private OutdatedRows outdated;
   private OldDoubles oldDoubles;
   private SummaryFinder summarised;
   private RejectMarkFinder rejectMarks;
@@ -119,6 +121,7 @@ public final class Reader implements StoreReader {
     latest = new ValueFinder(residentOnly);
     oldDeletions = new OldDeletions(residentOnly);
     moved = new MovedRows(residentOnly);
+    outdated = new OutdatedRows(residentOnly);
     oldDoubles = new OldDoubles(residentOnly);
     summarised = new SummaryFinder(residentOnly, events);
     rejectMarks = new RejectMarkFinder(residentOnly);
@@ -152,6 +155,7 @@ public final class Reader implements StoreReader {
       judgesHold =
           oldDeletions.release()
               + moved.release()
+              + outdated.release()
               + oldDoubles.release()
               + rejectMarks.release()
               + changes.release();
@@ -383,6 +387,9 @@ public final class Reader implements StoreReader {
         table.has(Companion.MOVED)
             ? judging(moved).newest(table, entity, from, to, sight)
             : Times.BEGINNING;
+    if (table.has(Companion.OUTDATED)) {
+      stuck = Math.max(stuck, judging(outdated).newest(table, entity, from, to, sight));
+    }
     return table.has(Companion.DOUBTED)
         ? Math.max(stuck, judging(moved).newestDoubted(table, entity, from, to, sight))
         : stuck;

@@ -17,6 +17,7 @@ import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,9 @@ public final class IdFinder {
    */
   public record Places(
       NavigableSet<Long> streamed, NavigableSet<Long> batched, Set<Long> published) {}
+
+  /** A time at which a batch has an event, or a change feed's deletion of it. */
+  public record Claim(long time, long loadId, boolean isPublished) {}
 
   private record Identity(RowId id, long time) {}
 
@@ -124,6 +128,41 @@ public final class IdFinder {
             from.put(id.hash(), note.loggedAt());
           }
         });
+  }
+
+  /** Has no entry for an id that is in no batch. */
+  public Map<RowId, List<Claim>> claims(Table table, EntityKey entity, Set<RowId> ids) {
+    Map<RowId, List<Claim>> found = new HashMap<>();
+    Long2LongMap noneStreamed = acceptedFrom(ids, Times.NEVER - 1);
+    visit(
+        table,
+        entity,
+        ids,
+        noneStreamed,
+        (id, row) -> {
+          if (!row.isRetraction()) {
+            found
+                .computeIfAbsent(id, _ -> new ArrayList<>())
+                .add(claim(row.time(), row.block().loadId));
+          }
+        });
+    visit(
+        table.companion(Companion.OUTDATED),
+        entity,
+        ids,
+        acceptedFrom(ids, Times.BEGINNING),
+        (id, note) -> {
+          if (note.block().value(0, note.row()) == OutdatedRows.Fact.DELETED_HERE.cell) {
+            found
+                .computeIfAbsent(id, _ -> new ArrayList<>())
+                .add(claim(note.time(), note.block().value(1, note.row())));
+          }
+        });
+    return found;
+  }
+
+  private Claim claim(long time, long loadId) {
+    return new Claim(time, loadId, publishedAt.applyAsLong(loadId) < now);
   }
 
   /** Visits what a companion table has accepted for those ids from some time on, in no order. */

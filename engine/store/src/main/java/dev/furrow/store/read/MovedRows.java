@@ -9,6 +9,8 @@ import dev.furrow.store.block.RowId;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class MovedRows {
   /** What a note in {@link Companion#MOVED} says of its event and time. */
   public enum Move {
-    /** A batch has it there, and the stream has it elsewhere. */
+    /** A batch has it there, or in a view may have, and the stream has it elsewhere. */
     FROM(0),
     /** The stream has moved it there, where a load may hide it. */
     TO(1);
@@ -40,12 +42,17 @@ public final class MovedRows {
 
   /** The greatest such event time in {@code [from, to)}, or {@link Times#BEGINNING}. */
   public long newest(Table table, EntityKey entity, long from, long to, Sight sight) {
+    return newest(table, entity, from, to, sight, sight.importsBy());
+  }
+
+  /** The same by the notes up to an instant. Only in a source does an import bring its own. */
+  long newest(Table table, EntityKey entity, long from, long to, Sight sight, long notedBy) {
     LoadIndex loads = table.loads(sight.loads());
     long newest = Times.BEGINNING;
     if (loads.withoutOwners() == null && !loads.hasPatches()) {
       return newest;
     }
-    Sight known = Sight.at(sight.importsBy(), Loads.NONE);
+    Sight known = Sight.at(notedBy, Loads.NONE);
     int slices = notes.find(table.companion(Companion.MOVED), entity, from, to, known);
     for (int i = 0; i < slices; i++) {
       BlockSlice slice = (BlockSlice) notes.slice(i);
@@ -97,6 +104,30 @@ public final class MovedRows {
     return newest;
   }
 
+  /** The times in {@code [from, to)} that a view's row has left, and no load has settled since. */
+  LongSet left(Table table, EntityKey entity, long from, long to, Sight sight) {
+    LongSet times = new LongOpenHashSet(0);
+    Sight known = Sight.at(sight.acceptedBy(), Loads.NONE);
+    int slices = notes.find(table.companion(Companion.MOVED), entity, from, to, known);
+    for (int i = 0; i < slices; i++) {
+      BlockSlice slice = (BlockSlice) notes.slice(i);
+      for (int row = slice.from(); row < slice.to(); row++) {
+        long time = slice.block().time(row);
+        long notedAt = slice.acceptedAt(row);
+        if (time >= from
+            && slice.isLive(row)
+            && slice.block().value(0, row) == Move.FROM.cell
+            && table
+                .loads(sight.loads())
+                .ownersOf(time, sight.acceptedBy())
+                .noneMatch(load -> load.publishedAt() > notedAt)) {
+          times.add(time);
+        }
+      }
+    }
+    return times;
+  }
+
   /** A load that is published after a move has the last word. */
   private static boolean isOwnedSinceBefore(long movedAt, long time, LoadIndex loads, Sight sight) {
     return loads
@@ -108,7 +139,7 @@ public final class MovedRows {
   }
 
   /** That of an event's visible version; null if it has none. */
-  private @Nullable Long loadOf(Table table, EntityKey entity, long time, RowId id, Sight sight) {
+  @Nullable Long loadOf(Table table, EntityKey entity, long time, RowId id, Sight sight) {
     int slices = events.find(table, entity, time, time + 1, sight);
     for (int i = 0; i < slices; i++) {
       BlockSlice slice = (BlockSlice) events.slice(i);

@@ -10,9 +10,11 @@ import dev.furrow.store.read.Step.Put;
 import dev.furrow.store.read.Step.RecordKey;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +53,7 @@ final class Outcome {
    * By time, the keys of the rows that a change feed's database may still have, beneath nulls or
    * not.
    */
-  private final NavigableMap<Long, Long> held = new TreeMap<>();
+  private final NavigableMap<Long, Set<Long>> held = new TreeMap<>();
 
   private final Map<Long, List<Long>> heldAt = new HashMap<>();
 
@@ -97,18 +99,28 @@ final class Outcome {
   }
 
   /**
-   * Whether a row is served in place of a later one, which only another row's deletion has taken.
+   * Whether only another row's deletion has taken one that is later than the row served, or as late
+   * as the nulls.
    */
   boolean buriesRow() {
-    return isChangeFeed && last() instanceof Put put && held.higherKey(put.time()) != null;
+    return isChangeFeed
+        && switch (last()) {
+          case Put put -> held.higherKey(put.time()) != null;
+          case Deletion deletion -> held.ceilingKey(deletion.time()) != null;
+          case null, default -> false;
+        };
   }
 
   private void release(RecordKey key, long time) {
-    if (key.role() == Provenance.KeyRole.ROW
-        && heldAt.remove(key.hash()) instanceof List<Long> former) {
-      former.forEach(at -> held.remove(at, key.hash()));
+    if (key.role() != Provenance.KeyRole.ROW) {
+      held.remove(time);
+    } else if (heldAt.remove(key.hash()) instanceof List<Long> former) {
+      for (long at : former) {
+        if (held.get(at) instanceof Set<Long> keys && keys.remove(key.hash()) && keys.isEmpty()) {
+          held.remove(at);
+        }
+      }
     }
-    held.remove(time);
   }
 
   private @Nullable Step last() {
@@ -135,7 +147,7 @@ final class Outcome {
       release(key, put.time());
       isChangeFeed |= key.role() != Provenance.KeyRole.NONE;
       if (owned.stream().noneMatch(range -> range.contains(put.time()))) {
-        held.put(put.time(), key.hash());
+        held.computeIfAbsent(put.time(), _ -> new HashSet<>(2)).add(key.hash());
         heldAt.computeIfAbsent(key.hash(), _ -> new ArrayList<>(1)).add(put.time());
       }
     } else if (version != null

@@ -1,16 +1,21 @@
 package dev.furrow.store.read;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.store.Note;
+import dev.furrow.store.Rivals;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -63,11 +68,22 @@ public final class ValueFinder {
       throw FurrowException.gone("this needs a row that its view's retention has ended");
     }
     Slice row = unexpired;
+    long to = eventTime == Times.NEVER ? eventTime : eventTime + 1;
     if (!isInDoubt && table.has(Companion.DOUBTED)) {
-      long from = row == null ? Times.BEGINNING : row.block().time(row.from());
-      long to = eventTime == Times.NEVER ? eventTime : eventTime + 1;
       hasSoughtDeletions = true;
-      isInDoubt = doubts.newestDoubted(table, entity, from, to, sight) != Times.BEGINNING;
+      isInDoubt = doubts.newestDoubted(table, entity, timeOf(row), to, sight) != Times.BEGINNING;
+    }
+    if (!isInDoubt && table.has(Companion.MOVED)) {
+      hasSoughtDeletions = true;
+      isInDoubt =
+          doubts.newest(table, entity, timeOf(row), to, sight, sight.acceptedBy())
+                  != Times.BEGINNING
+              || hasKeyAt(
+                  doubts.left(table, entity, timeOf(row), to, sight),
+                  table,
+                  entity,
+                  sight,
+                  onLongWork);
     }
     if (!isInDoubt && row != null && eventTime != Times.NEVER && table.has(Companion.DELETIONS)) {
       isInDoubt =
@@ -75,6 +91,46 @@ public final class ValueFinder {
               row.block().time(row.from()), table, entity, eventTime, sight, onLongWork);
     }
     return row;
+  }
+
+  /**
+   * Whether some key's last record is a row at one of those times. A view has one row for a time,
+   * so the row that left it took that one along.
+   */
+  private boolean hasKeyAt(
+      LongSet left, Table table, EntityKey entity, Sight sight, Runnable onLongWork) {
+    if (left.isEmpty()) {
+      return false;
+    }
+    // The later records mostly settle it, and the earlier ones may be many.
+    for (long from : new long[] {Collections.min(left), Times.BEGINNING}) {
+      List<Note> all = new ArrayList<>();
+      for (Companion kind : List.of(Companion.RECORDS, Companion.DELETIONS)) {
+        all.addAll(
+            notes.find(
+                table,
+                List.of(table.companion(kind).parts()),
+                entity,
+                new TimeRange(from, Times.NEVER),
+                sight.acceptedBy(),
+                onLongWork));
+      }
+      if (all.stream().collect(groupingBy(note -> note.provenance().key())).values().stream()
+          .noneMatch(ofKey -> endsAt(left, ofKey))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean endsAt(LongSet times, List<Note> ofKey) {
+    Rivals rivals = Rivals.of(ofKey);
+    return ofKey.stream()
+        .anyMatch(
+            note ->
+                note.provenance().kind() == Provenance.Kind.ROW
+                    && times.contains(note.time())
+                    && !rivals.haveReplaced(note));
   }
 
   /**

@@ -20,7 +20,9 @@ public enum Companion {
   /** One row for each entity, of what this copy has given up to a retention. No log has them. */
   EXPIRED,
   /** The times at which nobody can tell which of a row's records has the last word. */
-  DOUBTED;
+  DOUBTED,
+  /** The times of a change feed's events that a batch has at another time. */
+  OUTDATED;
 
   private static final Companion[] ALL = values();
 

@@ -108,6 +108,7 @@ public final class Table {
    */
   public boolean mayDiffer() {
     return Companion.of(id) == Companion.MOVED
+        || Companion.of(id) == Companion.OUTDATED
         || Companion.of(id) == Companion.EXPIRED
         || Companion.of(id) == Companion.DOUBTED;
   }

@@ -224,7 +224,9 @@ public final class LogApplier {
     if (rows.size() == 0) {
       return;
     }
-    boolean mayEndDoubt = table.has(Companion.DOUBTED) && table.has(Companion.RECORDS);
+    boolean mayEndDoubt =
+        (table.has(Companion.DOUBTED) || table.has(Companion.MOVED))
+            && table.has(Companion.RECORDS);
     if (isStreamed && (rows.hasProvenances() || mayEndDoubt)) {
       NotedWrite noted = new NotedWrite(table, health, rows, acceptedAt);
       List<Provenance> records =
@@ -234,26 +236,31 @@ public final class LogApplier {
               .toList();
       boolean isJudged = records.isEmpty() || records.stream().anyMatch(Provenance::isJudged);
       if (records.stream().anyMatch(Provenance::isOfSource)) {
-        changeAppender(noted).stream(isJudged, write.replay() != null);
+        new ChangeAppender(noted, idFinder(noted)).stream(isJudged, write.replay() != null);
       } else {
         new ViewAppender(noted).stream(isJudged, write.replay() != null);
       }
       noted.appendTo(tables, appender);
       return;
     }
-    if (!isStreamed && table.has(Companion.CHANGES)) {
+    if (!isStreamed && (table.has(Companion.CHANGES) || rows.hasProvenances())) {
       NotedWrite noted = new NotedWrite(table, health, rows, acceptedAt);
-      changeAppender(noted).checkStaged();
+      if (table.has(Companion.CHANGES)) {
+        new ChangeAppender(noted, idFinder(noted)).checkStaged();
+      }
+      boolean isPatch =
+          table.loads(loads).find(write.loadId()) instanceof LoadState load && !load.ownsRange();
+      new StagedChanges(noted, idFinder(noted), write.loadId(), isPatch).check();
       noted.appendTo(tables, appender);
     }
     appender.append(table, write.loadId(), rows, acceptedAt);
   }
 
-  private ChangeAppender changeAppender(NotedWrite write) {
+  private IdFinder idFinder(NotedWrite write) {
     LoadIndex index = write.table.loads(loads);
     LongUnaryOperator publishedAt =
         id -> index.find(id) instanceof LoadState load ? load.publishedAt() : Times.NEVER;
-    return new ChangeAppender(write, new IdFinder(health, publishedAt, write.acceptedAt));
+    return new IdFinder(health, publishedAt, write.acceptedAt);
   }
 
   /** Every copy has the same versions at a position, however it has flushed and merged them. */

@@ -14,6 +14,7 @@ import dev.furrow.store.Rivals;
 import dev.furrow.store.Rivals.Verdict;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.RowId;
+import dev.furrow.store.read.MovedRows.Move;
 import dev.furrow.store.read.Scans;
 import dev.furrow.store.table.Companion;
 import java.util.ArrayList;
@@ -131,6 +132,7 @@ final class ViewAppender {
         write.stored.add(rows, row);
         if (isJudged) {
           write.endNote(Companion.DOUBTED, row, rows.eventTime(row));
+          endMove(row);
         }
         continue;
       }
@@ -164,6 +166,9 @@ final class ViewAppender {
     if (verdict != Verdict.OVERTAKEN) {
       write.stored.add(rows, row, note.provenance().link());
       history.lastRows.put(note.time(), row);
+      if (history.named.contains(note.time())) {
+        endMove(row);
+      }
     }
     Keyed key = history.keyOf(note);
     boolean isLastOfKey = key.rivals.judge(note) == Verdict.NEWEST;
@@ -234,7 +239,18 @@ final class ViewAppender {
     } else {
       write.doubt(row, time);
     }
+    // Neither has a say against a batch, which may have the row there, or own its new time.
+    write.note(Companion.MOVED, row, time, Move.FROM.cell);
+    if (record.equals(history.keyOf(record).standing.get(record.time()))) {
+      write.note(Companion.MOVED, row, record.time(), Move.TO.cell);
+    }
     history.keyOf(version).standing.remove(time);
+  }
+
+  private void endMove(int row) {
+    if (write.has(Companion.MOVED)) {
+      write.endNote(Companion.MOVED, row, rows.eventTime(row));
+    }
   }
 
   /** A replay has looked at the posted rows already, and may have been told to overwrite them. */

@@ -6,6 +6,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Durations;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Omissible;
@@ -175,6 +176,12 @@ final class Stager {
         });
     Present.requireNotFuture(timeline, schema, batch);
     RowBatch kept = Placeholders.forErased(batch, schema, timeline.catalog(), begun.begunAt());
+    if (table.kind() == Table.Kind.SOURCE
+        && table.hasFixedEntity()
+        && timeline.catalog().cluster().level().isAtLeast(Level.V0_5)) {
+      // So that the shards, which know no definitions, look for each id at its other times.
+      kept = kept.asPosted(/* isChangeFeed= */ true);
+    }
     return new Chunk(rows, kept.splitByShard(timeline.shardMap()));
   }
 

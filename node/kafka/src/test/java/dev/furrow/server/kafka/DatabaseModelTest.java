@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.Level;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.features.Status;
@@ -13,6 +14,7 @@ import dev.furrow.server.kafka.Debezium.Shape;
 import dev.furrow.server.kafka.Debezium.Tuple;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -61,14 +63,33 @@ class DatabaseModelTest {
     BACKLOG
   }
 
-  private enum Writers {
+  enum Writers {
     CONNECTOR,
     /** A second one reports that the table was truncated. */
     TWO_CONNECTORS,
     /** Some changes are posted over HTTP instead. */
     CONNECTOR_AND_POSTS,
+    /** The first rows are imported too. */
+    CONNECTOR_AND_IMPORTS,
+    /** An entity's rows may have one time, even in a view. */
+    CONNECTOR_WITH_TIES,
+    /** It stops for a while, and a source's changes come in batches meanwhile. */
+    CONNECTOR_THEN_FILES,
     APPLICATION,
-    APPLICATION_AND_POSTS
+    APPLICATION_AND_POSTS;
+
+    boolean suit(Debezium connector) {
+      return switch (this) {
+        case CONNECTOR_AND_IMPORTS -> !connector.keepsTimes();
+        // Only their keys tell such rows apart.
+        case CONNECTOR_WITH_TIES ->
+            connector.shape() == Shape.VIEW_OF_MANY_ROWS
+                && connector.isDocumented()
+                && !connector.keepsTimes();
+        case CONNECTOR_THEN_FILES -> connector.isSource() && connector.isDocumented();
+        default -> true;
+      };
+    }
   }
 
   @ParameterizedTest
@@ -128,6 +149,14 @@ class DatabaseModelTest {
     private final Map<Question, Answer> answers = new LinkedHashMap<>();
     private final ModelTopic topic = new ModelTopic();
     private final OneShardNode node;
+    private final Writers writers;
+    private final List<Tuple> imported = new ArrayList<>();
+
+    /** By its row without the amount, the last change that no batch has had yet. */
+    private final Map<Tuple, Change> unfiled = new LinkedHashMap<>();
+
+    private final List<@Nullable Long> tied = new ArrayList<>();
+    private boolean hasStopped;
     private final boolean posts;
     private final boolean truncates;
     private boolean wasTruncated;
@@ -136,9 +165,13 @@ class DatabaseModelTest {
 
     Story(Path folder, int seed, Writers writers) {
       random = new Random(new SplittableRandom(seed).nextLong());
+      boolean isPlain = writers == Writers.APPLICATION || writers == Writers.APPLICATION_AND_POSTS;
       connector =
-          Debezium.any(
-              random, writers == Writers.APPLICATION || writers == Writers.APPLICATION_AND_POSTS);
+          Stream.generate(() -> Debezium.any(random, isPlain))
+              .filter(writers::suit)
+              .findFirst()
+              .orElseThrow();
+      this.writers = writers;
       truncates = writers == Writers.TWO_CONNECTORS;
       posts = writers == Writers.CONNECTOR_AND_POSTS || writers == Writers.APPLICATION_AND_POSTS;
       reading = Debezium.oneOf(Reading.values(), random);
@@ -161,6 +194,9 @@ class DatabaseModelTest {
         beginAtLevelFour();
       }
       define();
+      if (writers == Writers.CONNECTOR_AND_IMPORTS && database.isEmpty()) {
+        beginWithImports();
+      }
       for (int steps = random.nextInt(3, 50); steps > 0; steps--) {
         change();
         if (truncates && random.nextInt(20) == 0) {
@@ -190,6 +226,9 @@ class DatabaseModelTest {
       catchUpAndCheck();
       load(new TimeRange(anyTime(), node.now()));
       catchUpAndCheck();
+      if (writers == Writers.CONNECTOR_THEN_FILES) {
+        goOnWithFiles();
+      }
       answers.forEach(
           (question, answer) ->
               assertThat(ask(question)).as("%s again", question).isEqualTo(answer));
@@ -210,6 +249,65 @@ class DatabaseModelTest {
       catchUpAndCheck();
       node.upgrade();
       node.pass(3 * Times.SECOND);
+    }
+
+    /** Each owns a time that no later row has, since a batch would hide that one. */
+    private void beginWithImports() {
+      for (long id = 0; id < BORROWERS; id++) {
+        Tuple row = new Tuple(id, id, OneShardNode.START - (id + 1) * 50 * Times.MINUTE, id + 1);
+        database.put(id, row);
+        imported.add(row);
+        diary.add("imported " + row);
+        node.publish(
+            LoadState.Kind.IMPORT,
+            new TimeRange(row.time(), row.time() + 1),
+            List.of(Debezium.json(row, Flaw.NONE)));
+        changes.add(new Change(null, row));
+        send(changes.getLast(), Flaw.NONE);
+      }
+      catchUpAndCheck();
+    }
+
+    private void goOnWithFiles() {
+      TimeRange always = new TimeRange(OneShardNode.START - HOURS * Times.HOUR, node.now());
+      mishaps.remove(Mishap.DATES_AHEAD);
+      int sent = changes.size();
+      hasStopped = true;
+      for (int batches = 0; batches < 4; batches++) {
+        LoadState.Kind kind = Debezium.oneOf(LoadState.Kind.values(), random);
+        if (kind != LoadState.Kind.PATCH) {
+          database.values().forEach(row -> send(new Change(null, row)));
+        }
+        IntStream.range(0, random.nextInt(1, 12)).forEach(_ -> change());
+        publishUnfiled(kind, kind == LoadState.Kind.PATCH ? TimeRange.ALL : always);
+        catchUpAndCheck();
+      }
+      hasStopped = false;
+      changes.subList(sent, changes.size()).forEach(this::send);
+      load(always);
+      catchUpAndCheck();
+      if (random.nextInt(4) == 0) {
+        node.flush();
+      }
+    }
+
+    /**
+     * As a sink saves the records, but for a row's earlier ones at one time, which a batch refuses.
+     */
+    private void publishUnfiled(LoadState.Kind kind, TimeRange range) {
+      List<String> lines = new ArrayList<>();
+      for (Change change : unfiled.values()) {
+        Tuple row = requireNonNull(change.after() == null ? change.before() : change.after());
+        boolean isFlagged = change.after() == null || random.nextBoolean();
+        String flag = isFlagged ? ",\"__deleted\":" + (change.after() == null) : "";
+        if (row.borrower() != null) {
+          lines.add(Debezium.json(row, Flaw.NONE).replace("}", flag + "}"));
+        }
+      }
+      unfiled.clear();
+      Collections.shuffle(lines, random);
+      diary.add(kind + " " + lines);
+      node.publish(kind, range, random.nextBoolean() ? lines : List.of(String.join("\n", lines)));
     }
 
     private void load(TimeRange range) {
@@ -235,7 +333,9 @@ class DatabaseModelTest {
       long id = random.nextInt(hasOneRowEach ? BORROWERS : IDS);
       Tuple before = database.remove(id);
       Tuple after = null;
-      if (before == null || random.nextInt(3) > 0) {
+      // No streamed row beats a batch's at its own time.
+      boolean mustMove = imported.contains(before);
+      if (before == null || mustMove || random.nextInt(3) > 0) {
         Long borrower;
         if (before != null) {
           borrower = before.borrower();
@@ -245,10 +345,13 @@ class DatabaseModelTest {
           borrower = hasOneRowEach ? id : random.nextInt(BORROWERS);
         }
         long time =
-            before != null && (connector.keepsTimes() || random.nextBoolean())
+            before != null && !mustMove && (connector.keepsTimes() || random.nextBoolean())
                 ? before.time()
                 : freeTime(borrower);
         after = new Tuple(id, borrower, time, 100 + changes.size());
+        if (hasTies() && rowsOf(borrower).anyMatch(row -> row.time() == time)) {
+          tied.add(borrower);
+        }
         database.put(id, after);
       }
       // A row that is posted to a view has no key, so it can correct only its own time.
@@ -273,9 +376,15 @@ class DatabaseModelTest {
           mishaps.contains(Mishap.DATES_AHEAD) && random.nextInt(4) == 0
               ? node.now() + 20 * Times.SECOND
               : anyTime();
-      return !connector.isSource() && rowsOf(borrower).anyMatch(row -> row.time() == time)
+      return !connector.isSource()
+              && !hasTies()
+              && rowsOf(borrower).anyMatch(row -> row.time() == time)
           ? freeTime(borrower)
           : time;
+    }
+
+    private boolean hasTies() {
+      return writers == Writers.CONNECTOR_WITH_TIES;
     }
 
     private long anyTime() {
@@ -287,6 +396,11 @@ class DatabaseModelTest {
     }
 
     private void send(Change change) {
+      if (hasStopped) {
+        Tuple row = requireNonNull(change.after() == null ? change.before() : change.after());
+        unfiled.put(new Tuple(row.id(), row.borrower(), row.time(), 0), change);
+        return;
+      }
       send(change, mishaps.contains(Mishap.SPOILS) && random.nextInt(4) == 0 ? spoiler : Flaw.NONE);
     }
 
@@ -328,6 +442,8 @@ class DatabaseModelTest {
     boolean mayMark() {
       return !connector.isDocumented()
           || wasTruncated
+          || hasStopped
+          || !database.values().containsAll(imported)
           || mishaps.contains(Mishap.COMPACTS)
           || mishaps.contains(Mishap.EXPIRES)
           || (mishaps.contains(Mishap.SPOILS) && !isMended)
@@ -386,6 +502,15 @@ class DatabaseModelTest {
               ? List.of(rows.stream().mapToLong(Tuple::amount).sum(), (long) rows.size())
               : List.of(newest == null ? 0 : newest.amount());
       boolean isRight = answer.isMarked() ? mayMark() || isAhead : answer.values().equals(truth);
+      if (tied.contains(question.borrower())) {
+        isRight |=
+            answer.isMarked()
+                || rows.stream()
+                    .anyMatch(
+                        row ->
+                            row.time() == requireNonNull(newest).time()
+                                && answer.values().equals(List.of(row.amount())));
+      }
       if (connector.shape() == Shape.VIEW_OF_MANY_ROWS
           && newest != null
           && liesUnderDeletion(newest)) {

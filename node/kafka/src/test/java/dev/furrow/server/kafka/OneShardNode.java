@@ -263,13 +263,23 @@ final class OneShardNode implements AutoCloseable {
 
   /** Publishes a load of JSON Lines. */
   void load(TimeRange range, String json) {
-    var begin =
-        new Command.BeginLoad(table().name(), LoadState.Kind.LOAD, range, null, List.of(), null);
+    publish(LoadState.Kind.LOAD, range, List.of(json));
+  }
+
+  void publish(LoadState.Kind kind, TimeRange range, List<String> chunks) {
+    Duration delay = kind == LoadState.Kind.IMPORT ? Duration.ofMinutes(1) : null;
+    var begin = new Command.BeginLoad(table().name(), kind, range, delay, List.of(), null);
     long id = submit(now(), begin).result(Result.LoadChanged.class).id();
-    RowBatch rows =
-        new JsonRows(new RowReader(table().schema().withPaths(Map.of())))
-            .readAll(json.getBytes(UTF_8));
-    write(ShardWrite.staged(table().id(), id, rows)).join();
+    for (String json : chunks) {
+      RowBatch rows =
+          new JsonRows(new RowReader(table().schema().withPaths(Map.of())))
+              .readAll(json.getBytes(UTF_8));
+      boolean areChanges =
+          table().kind() == Table.Kind.SOURCE
+              && table().hasFixedEntity()
+              && level.isAtLeast(Level.V0_5);
+      write(ShardWrite.staged(table().id(), id, areChanges ? rows.asPosted(true) : rows)).join();
+    }
     submit(now(), new Command.SealLoad(id));
     submit(now(), new Command.PublishLoad(id, now(), LoadReport.EMPTY, 1, true))
         .result(Result.class);

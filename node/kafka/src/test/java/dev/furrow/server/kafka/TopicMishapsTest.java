@@ -7,6 +7,7 @@ import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.features.Status;
 import dev.furrow.features.Values;
+import dev.furrow.testing.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -255,6 +256,34 @@ class TopicMishapsTest {
   }
 
   @Test
+  void aRowThatIsDatedBackLeavesItsNeighboursValueMarkedUntilThatIsSentAgain() {
+    defineView("fixed_entity: true,", "keyed_by_row: true,");
+    topic.send("first", row(1, DAY_AGO, 700), node.now());
+    catchUp();
+    node.pass(3 * Times.SECOND);
+    topic.send("second", row(1, DAY_AGO, 400), node.now());
+    topic.send("second", row(1, DAY_AGO - Times.DAY, 400), node.now());
+    catchUp();
+    assertThat(amount(1, node.now())).isEqualTo("marked");
+
+    node.pass(3 * Times.SECOND);
+    topic.send("first", row(1, DAY_AGO, 700), node.now());
+    catchUp();
+    assertThat(amount(1, node.now())).isEqualTo("700");
+  }
+
+  @Test
+  @KnownBug(failsWith = "the former entity's sum")
+  void aRowWhoseEntityIsSetToNullStopsCounting() {
+    defineSource("fixed_entity: true,", "skip_without_key: true,");
+    String row = row(1, DAY_AGO, 9000);
+    topic.send("row", row, node.now());
+    topic.send("row", row.replace("\"borrower\":1", "\"borrower\":null"), node.now());
+    catchUp();
+    assertThat(amount(1, node.now())).as("the former entity's sum").isIn("0", "marked");
+  }
+
+  @Test
   void aDiscardedRejectStaysSoWhenItsRecordIsReadAgain() {
     defineSource("");
     topic.send("1", row(1, DAY_AGO, 9000).replace("Z", ""), node.now());
@@ -351,12 +380,16 @@ class TopicMishapsTest {
   }
 
   private void defineSource(String lines) {
+    defineSource(lines, "");
+  }
+
+  private void defineSource(String lines, String kafka) {
     node.define(
         """
         sources: [{name: payments, id: id, fields: {amount: long}, %s}]
         views: [{name: shown, version: 1, team: t, source: payments, features: {amount: {agg: sum, of: amount, window: 30d}}}]
         """
-            .formatted(TABLE.formatted(lines, "")));
+            .formatted(TABLE.formatted(lines, kafka)));
   }
 
   private void defineView(String kafka) {
