@@ -236,6 +236,24 @@ class ExpiredEntitiesTest {
     assertThat(wasKnown(inBoth)).isTrue();
   }
 
+  @Test
+  void aKeyIsUnknownAgainOnceThePatchesOfItsExpiredRowsAreReverted() {
+    open(folder);
+    List<Long> patches = new ArrayList<>();
+    for (long time : List.of(OLD, OLD + DAY)) {
+      patches.add(shard.seal("taps", LoadState.Kind.PATCH, TimeRange.ALL, null, row(KEY, time)));
+      shard.publishLoad(patches.getLast());
+      purge();
+    }
+
+    shard.submit(new Command.RevertLoad(patches.getLast(), null));
+    long then = shard.now();
+    shard.submit(new Command.RevertLoad(patches.getFirst(), null));
+
+    assertThat(wasKnown(then)).isTrue();
+    assertThat(isKnown()).isFalse();
+  }
+
   /** One has ended a purge, and the other has yet to begin it. */
   @Test
   void copiesAgreeOnAnEntityWhoseExpiredEventsALoadCovers() {

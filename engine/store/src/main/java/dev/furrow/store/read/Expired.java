@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsureBefore release 0.4.0 did not note whether one stood before this time
  * @param turns the times up to {@code notedAt} from which one stood, none did, one did, and so on
  * @param hiders if none stood at {@code notedAt}, the batches whose revert may bring one back
+ * @param bearers if one stood, and a few batches had them all, those batches
  */
 public record Expired(
     long from,
@@ -42,7 +44,8 @@ public record Expired(
     long notedAt,
     long unsureBefore,
     LongList turns,
-    LongList hiders) {
+    LongList hiders,
+    LongList bearers) {
   private static final int WORDS_IN_ROW = 3;
   private static final int FIXED_WORDS = 5;
   public static final int WIDTH = Columns.FIRST_FIELD + WORDS_IN_ROW;
@@ -69,8 +72,10 @@ public record Expired(
       }
     }
     var turns = new LongArrayList(words, FIXED_WORDS, (int) words[3]);
-    var hiders = new LongArrayList(words, FIXED_WORDS + turns.size(), (int) words[4]);
-    return new Expired(words[0], before, settledAt, words[1], words[2], turns, hiders);
+    var batches = new LongArrayList(words, FIXED_WORDS + turns.size(), (int) words[4]);
+    LongList hiders = turns.size() % 2 == 0 ? batches : LongList.of();
+    LongList bearers = turns.size() % 2 == 1 ? batches : LongList.of();
+    return new Expired(words[0], before, settledAt, words[1], words[2], turns, hiders, bearers);
   }
 
   /** It took a view's rows only from under a later one, and held no load against a source's. */
@@ -85,14 +90,16 @@ public record Expired(
         settledAt,
         sureAt,
         isView || knownAt != Times.NEVER ? LongList.of(sureAt) : LongList.of(),
+        LongList.of(),
         LongList.of());
   }
 
   /** Fills the buffer with its rows, whose ids count from 1. */
   public Rows into(Rows rows) {
-    LongList words = LongArrayList.of(from, notedAt, unsureBefore, turns.size(), hiders.size());
+    LongList batches = turns.size() % 2 == 0 ? hiders : bearers;
+    LongList words = LongArrayList.of(from, notedAt, unsureBefore, turns.size(), batches.size());
     words.addAll(turns);
-    words.addAll(hiders);
+    words.addAll(batches);
     words.size(WORDS_IN_ROW * Math.ceilDiv(words.size(), WORDS_IN_ROW));
     rows.reset(WIDTH, Dictionaries.NONE);
     for (int start = 0; start < words.size(); start += WORDS_IN_ROW) {
@@ -131,17 +138,22 @@ public record Expired(
   }
 
   /**
-   * Whether one counts as visible. Only two things change that once they have expired: a load over
-   * all of them, and the revert of a batch that withdrew one.
+   * Whether one counts as visible. Only three things change that once they have expired: a load
+   * over all of them, the revert of all that bore them, and that of a batch that withdrew one.
    */
   boolean standsAt(long asOf, LoadIndex loads) {
-    return (stoodAt(asOf) && !isLoadedOver(from, notedAt, asOf, loads))
+    return (isBorneAt(asOf, loads) && !isLoadedOver(from, notedAt, asOf, loads))
         || (anyHider(loads, load -> load.revertedAt() <= asOf)
             && !isLoadedOver(from, settledAt, asOf, loads));
   }
 
-  private boolean stoodAt(long asOf) {
-    return turns.longStream().filter(turn -> turn <= asOf).count() % 2 == 1;
+  private boolean isBorneAt(long asOf, LoadIndex loads) {
+    if (turns.longStream().filter(turn -> turn <= asOf).count() % 2 == 0) {
+      return false;
+    }
+    LongPredicate isReverted =
+        id -> loads.find(id) instanceof LoadState load && load.revertedAt() <= asOf;
+    return bearers.isEmpty() || !bearers.longStream().allMatch(isReverted);
   }
 
   private boolean anyHider(LoadIndex loads, Predicate<LoadState> test) {
@@ -213,7 +225,7 @@ public record Expired(
     LongList left = new LongArrayList(hiders);
     left.removeIf(
         (long id) -> !(loads.find(id) instanceof LoadState load && load.visibleAt(instant)));
-    if (stoodAt(instant) || left.size() < hiders.size()) {
+    if (isBorneAt(instant, loads) || left.size() < hiders.size()) {
       loadsOver(from, settledAt, instant, loads)
           .min(Comparator.comparingLong(LoadState::publishedAt))
           .ifPresent(load -> left.add(load.id()));

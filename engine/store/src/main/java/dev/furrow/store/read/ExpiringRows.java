@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that one cutoff takes of one entity, on their way into its {@link Expired}. */
 final class ExpiringRows {
+  /** Daily loads would otherwise grow every entity's note for ever. */
+  private static final int MOST_BEARERS = 6;
+
   private final @Nullable Expired former;
   private final long instant;
   private final List<LoadState> batches;
@@ -33,6 +36,8 @@ final class ExpiringRows {
   private final LongArrayList arrivals = new LongArrayList();
   private final Map<Long, LongList> retractionsByTime = new HashMap<>();
   private final LongSortedSet hiders = new LongAVLTreeSet();
+  private final LongSortedSet bearers = new LongAVLTreeSet();
+  private boolean areAllOfBatches = true;
   private long from = Times.NEVER;
   private long before = Times.BEGINNING;
   private long settledAt = Times.BEGINNING;
@@ -49,6 +54,10 @@ final class ExpiringRows {
     visibility.heedErasure(table, entity);
     if (former != null) {
       hiders.addAll(former.hidersAt(instant, loads));
+      if (former.standsAt(instant, loads)) {
+        bearers.addAll(former.bearers());
+        areAllOfBatches = !bearers.isEmpty();
+      }
       from = former.from();
       before = former.before();
       settledAt = former.settledAt();
@@ -77,6 +86,10 @@ final class ExpiringRows {
       }
       if (rows.isRetraction(row)) {
         retractionsByTime.computeIfAbsent(time, _ -> new LongArrayList()).add(arrival);
+      } else if (load == null) {
+        areAllOfBatches = false;
+      } else if (load.visibleAt(instant)) {
+        bearers.add(load.id());
       }
       if (hidden.contains(time) || (load != null && !load.visibleAt(instant))) {
         continue;
@@ -109,6 +122,8 @@ final class ExpiringRows {
     }
     arrivals.unstableSort(null);
     LongList turns = turns(standingAt);
+    boolean stands = turns.size() % 2 == 1;
+    boolean areFew = areAllOfBatches && hiders.isEmpty() && bearers.size() <= MOST_BEARERS;
     return new Expired(
         from,
         before,
@@ -116,7 +131,8 @@ final class ExpiringRows {
         instant,
         former == null ? Times.BEGINNING : former.unsureBefore(),
         turns,
-        turns.size() % 2 == 1 ? LongList.of() : new LongArrayList(hiders));
+        stands ? LongList.of() : new LongArrayList(hiders),
+        stands && areFew ? new LongArrayList(bearers) : LongList.of());
   }
 
   /** Goes from each instant to the next at which the answer can be another. */
