@@ -12,6 +12,7 @@ import dev.furrow.features.Values;
 import dev.furrow.server.kafka.Debezium.Flaw;
 import dev.furrow.server.kafka.Debezium.Shape;
 import dev.furrow.server.kafka.Debezium.Tuple;
+import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -117,6 +119,14 @@ class DatabaseModelTest {
             failures.size(), shortest, String.join("\n", failures))
         .isEmpty();
     assertThat(unmarkable).as("stories that must end with no mark").isPositive();
+  }
+
+  @Test
+  @KnownBug(failsWith = "isMarked=false")
+  void aDeletionThatIsCompactedAwayInAGrownTopicStaysMarked(@TempDir Path folder) {
+    try (Story story = new Story(folder, 231, Writers.CONNECTOR_WITH_TIES)) {
+      story.play();
+    }
   }
 
   private static IntStream seeds(Writers writers) {
