@@ -70,7 +70,7 @@ public final class LiveFold {
     this.asOf = asOf;
     seesEchoes = plan.has(Measure.Kind.ACCEPTED);
     stretches = new Stretches(sizes.stretchRows);
-    measures = new LiveMeasures(plan, stretches);
+    measures = new LiveMeasures(plan, stretches, sizes.maxBytes);
     starts = Stream.of(plan.windows()).map(one -> new Edge(one.start(time))).toArray(Edge[]::new);
     end = new Edge(time + 1);
     builtFrom = end.at();

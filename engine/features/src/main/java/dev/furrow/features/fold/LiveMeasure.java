@@ -15,11 +15,11 @@ abstract sealed class LiveMeasure
   }
 
   /** Null for a measure whose cells add up. */
-  static @Nullable LiveMeasure of(Measure measure, Stretches stretches) {
+  static @Nullable LiveMeasure of(Measure measure, Stretches stretches, long maxBytes) {
     return switch (measure.kind()) {
       case COUNT, SUM, SQUARES, DOUBLE_SUM, DOUBLE_SQUARES -> null;
       case MIN, MAX, ACCEPTED -> new LiveExtreme(measure.kind(), stretches);
-      case FIRST, LAST, NEWEST -> new LiveRows(measure, stretches);
+      case FIRST, LAST, NEWEST -> new LiveRows(measure, stretches, maxBytes);
       case DISTINCT, FREQUENCIES -> new LiveValues(measure);
       case DISTINCT_SKETCH -> new LiveSketch();
       case HISTOGRAM -> new LiveHistogram(measure);

@@ -32,7 +32,13 @@ final class LiveMeasures {
   /** Each row counts once for each run of steps that it was offered to. */
   private long rowsCounted;
 
-  LiveMeasures(FoldPlan plan, Stretches stretches) {
+  private final long maxBytes;
+
+  /** Since the present rows began to come in. A few rows may add much to each of many measures. */
+  private long grownBytes;
+
+  LiveMeasures(FoldPlan plan, Stretches stretches, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.plan = plan;
     empty = new long[plan.cellCount()];
     plan.clear(empty);
@@ -40,7 +46,7 @@ final class LiveMeasures {
     byCell = new LiveMeasure[cells.length];
     for (int window = 0; window < plan.windows().length; window++) {
       for (Slot slot : plan.slots(window)) {
-        if (LiveMeasure.of(slot.measure(), stretches) instanceof LiveMeasure measure) {
+        if (LiveMeasure.of(slot.measure(), stretches, maxBytes) instanceof LiveMeasure measure) {
           members.add(new Member(measure, window, slot.cell()));
           byCell[slot.cell()] = measure;
         }
@@ -53,6 +59,7 @@ final class LiveMeasures {
     if (slices.isEmpty()) {
       return;
     }
+    grownBytes = 0;
     if (sample == null) {
       sample = RowCopy.of(slices.getFirst(), slices.getFirst().from());
     }
@@ -72,7 +79,12 @@ final class LiveMeasures {
         steps.accumulator(run).update(batch, steps, run, rows); // The whole run adds up.
         return;
       }
+      long before = measure.bytes();
       measure.take(batch, steps, run, step, rows, sign);
+      grownBytes += measure.bytes() - before;
+      if (grownBytes > maxBytes) {
+        throw new Allowance.Exceeded();
+      }
     }
   }
 

@@ -16,6 +16,8 @@ final class LiveRows extends LiveMeasure {
   private final Stretches stretches;
   private final boolean wantsOldest;
   private final int limit;
+  private final long maxBytes;
+  private long bytes;
 
   /** The best first. */
   private List<RowCopy> kept = new ArrayList<>();
@@ -23,7 +25,8 @@ final class LiveRows extends LiveMeasure {
   /** Every row that is at least as good as this one is kept. If it is null, all are. */
   private @Nullable RowCopy cutoff;
 
-  LiveRows(Measure measure, Stretches stretches) {
+  LiveRows(Measure measure, Stretches stretches, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.measure = measure;
     this.stretches = stretches;
     wantsOldest = measure.kind() == Measure.Kind.FIRST;
@@ -55,15 +58,23 @@ final class LiveRows extends LiveMeasure {
     int rank = rankOf(slice.block(), row);
     if (sign == LOST) {
       assert compare(slice.block(), row, kept.get(rank)) == 0 : "it lost a row that it never had";
-      kept.remove(rank);
+      bytes -= kept.remove(rank).bytes();
       return true;
     }
-    kept.add(rank, RowCopy.of(slice, row));
+    keep(rank, RowCopy.of(slice, row));
     if (kept.size() > limit) {
-      kept.removeLast();
+      bytes -= kept.removeLast().bytes();
+    }
+    if (bytes > maxBytes) {
+      throw new Allowance.Exceeded();
     }
     cutoff = kept.size() == limit ? kept.getLast() : cutoff;
     return true;
+  }
+
+  private void keep(int rank, RowCopy row) {
+    kept.add(rank, row);
+    bytes += row.bytes();
   }
 
   /** How many of the kept rows are better. */
@@ -97,8 +108,10 @@ final class LiveRows extends LiveMeasure {
       return true;
     }
     long time = timeOf(cutoff);
-    LiveRows again = new LiveRows(measure, stretches);
-    kept.stream().filter(row -> timeOf(row) != time).forEach(again.kept::add);
+    LiveRows again = new LiveRows(measure, stretches, maxBytes);
+    kept.stream()
+        .filter(row -> timeOf(row) != time)
+        .forEach(row -> again.keep(again.kept.size(), row));
     for (int stretch = stretches.at(time);
         again.kept.size() < limit && stretch >= 0 && stretch < stretches.size();
         stretch += wantsOldest ? 1 : -1) {
@@ -110,6 +123,7 @@ final class LiveRows extends LiveMeasure {
           wantsOldest ? to : Math.min(to, time + 1));
     }
     kept = again.kept;
+    bytes = again.bytes;
     cutoff = again.cutoff;
     return true;
   }
@@ -128,10 +142,6 @@ final class LiveRows extends LiveMeasure {
 
   @Override
   long bytes() {
-    long bytes = 0;
-    for (RowCopy row : kept) {
-      bytes += row.bytes();
-    }
     return bytes;
   }
 }
