@@ -14,6 +14,9 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -124,7 +128,7 @@ class LargePlansTest {
   }
 
   @Test
-  void aMonthsDistributionOfLongTextsFitsTheHeap() {
+  void aMonthsDistributionOfLongTextsFitsTheHeapAndLeavesOtherTeamsTheirTurn() {
     new Owner(client)
         .apply(
             "views: [{name: notes, version: 1, team: cards, entity: borrower, time: at,"
@@ -150,6 +154,67 @@ class LargePlansTest {
     JsonNode days =
         client.send(month.withTimeout(Duration.ofMinutes(2))).orThrow().json().path("days");
     assertThat(days).hasSize(32).allMatch(one -> one.path("entities").asInt() == 1_000);
+
+    Object order = Map.of("name", "curious", "team", "lab", "roles", List.of("reader"));
+    HttpRequest greedy =
+        HttpRequest.newBuilder(URI.create(CLUSTER.nodes().urls().getFirst() + month.path()))
+            .header(
+                "Authorization",
+                "Bearer " + client.post("/v1/tokens", order).path("token").asString())
+            .build();
+    try (HttpClient crowd = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      var calls =
+          IntStream.range(0, 30)
+              .mapToObj(_ -> crowd.sendAsync(greedy, HttpResponse.BodyHandlers.discarding()))
+              .toList();
+      await().atMost(Duration.ofMinutes(2)).until(() -> calls.stream().anyMatch(Future::isDone));
+      Request small = Request.get("/v1/features/sums@v1:s7/distribution?days=1");
+      client.send(small.withTimeout(Duration.ofMinutes(2))).orThrow();
+
+      long served = calls.stream().filter(Future::isDone).count();
+      crowd.shutdownNow();
+      assertThat(served).isLessThan(calls.size() / 2);
+    }
+  }
+
+  @Test
+  void manyAggregatesOfABusyKeysNewestEventsFitTheHeap() {
+    int aggregates = 150;
+    String sum =
+        "n%1$d: {agg: sum, of: amount, newest: 1000, window: 30d, where: 'amount != -%1$d'}";
+    new Owner(client)
+        .apply(
+            """
+            sources:
+              - {name: taps, team: cards, entity: borrower, id: id, time: at, watermark: caught_up,
+                 complete_from: 2020-01-01T00:00:00Z, fields: {amount: long}}
+            views: [{name: lately, version: 1, team: cards, source: taps, features: {%s}}]
+            """
+                .formatted(list(aggregates, sum::formatted)));
+    long start = Times.wallClock() - Times.DAY;
+    client.write(
+        "taps",
+        Body.json(
+            IntStream.range(0, 5_000)
+                .mapToObj(
+                    id ->
+                        Map.of(
+                            "borrower",
+                            1,
+                            "id",
+                            id,
+                            "at",
+                            Times.format(start + id * Times.SECOND),
+                            "amount",
+                            2))
+                .toList()));
+    List<String> features =
+        IntStream.range(0, aggregates).mapToObj("lately@v1:n%d"::formatted).toList();
+
+    // The first read finds the key busy, and the next begins to keep its folds.
+    for (int read = 0; read < 3; read++) {
+      assertThat(firstValue(features)).isEqualTo(2_000);
+    }
   }
 
   private static long firstValue(List<String> features) {

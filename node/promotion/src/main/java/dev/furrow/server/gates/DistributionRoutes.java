@@ -6,6 +6,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
@@ -18,6 +19,7 @@ import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
+import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.scoresets.TableKeys;
 import dev.furrow.server.serving.Others;
@@ -27,6 +29,7 @@ import dev.furrow.server.training.Training;
 import dev.furrow.server.training.TrainingRows;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
+import dev.furrow.store.compaction.Niceness;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +37,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,6 +45,7 @@ public final class DistributionRoutes implements RouteGroup {
   private static final int ENTITIES_PER_DAY = 1_000;
   private static final int DEFAULT_DAYS = 7;
   private static final int MAX_DAYS = 31;
+  private static final int MOST_WAITING = 64;
 
   private record Order(List<Integer> tableIds, long time, long snapshot, int limit) {}
 
@@ -50,7 +53,10 @@ public final class DistributionRoutes implements RouteGroup {
   private final Training training;
   private final Disclosures disclosures;
   private final ShardCall<Order, EntityKey[]> sample;
-  private final Semaphore turns = new Semaphore(2, true);
+
+  /** Each holds one day's rows, which may take a 16th of the heap. */
+  private final FairPool threads =
+      FairPool.patient(1, 2, MOST_WAITING, Niceness.yieldingThreads("distribution"));
 
   public DistributionRoutes(
       Timeline timeline, ShardCalls calls, Training training, Disclosures disclosures) {
@@ -73,7 +79,7 @@ public final class DistributionRoutes implements RouteGroup {
         .takes("days");
   }
 
-  private Distribution answer(Request request) throws InterruptedException {
+  private Distribution answer(Request request) {
     int days = request.intQuery("days", DEFAULT_DAYS);
     if (days < 1 || days > MAX_DAYS) {
       throw FurrowException.badInput("days must be from 1 to " + MAX_DAYS);
@@ -84,12 +90,7 @@ public final class DistributionRoutes implements RouteGroup {
     var grant =
         new Disclosures.Grant(
             request.actor(), Disclosures.Way.DISTRIBUTION, restrictions, snapshot);
-    turns.acquire();
-    try {
-      return measure(recipe, days, grant);
-    } finally {
-      turns.release();
-    }
+    return Futures.await(threads.run(request.ticket(), () -> measure(recipe, days, grant)));
   }
 
   private Distribution measure(Recipe recipe, int days, Disclosures.Grant grant) {
