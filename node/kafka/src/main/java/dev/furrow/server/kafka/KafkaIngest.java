@@ -172,6 +172,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
   @Override
   public void close() {
     supervisor.close();
+    rejectRoutes.close();
     readers.values().forEach(TopicReader::stop);
   }
 

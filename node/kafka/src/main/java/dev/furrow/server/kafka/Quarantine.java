@@ -47,21 +47,17 @@ final class Quarantine {
    * @param wholeBytes about how many bytes of whole values to give, or 0 for only their starts
    */
   record Query(int tableId, @Micros long afterTime, String afterId, int limit, int wholeBytes) {
-    static Query previews(int tableId, int limit) {
-      return new Query(tableId, Times.BEGINNING, "", limit, 0);
-    }
-
     /** The first of those that were meant to delete a row, since a time. */
     static Query deletion(int tableId, long since) {
       return new Query(deletionsOf(tableId), since, "", 1, 0);
     }
 
-    static Query wholeAfter(int tableId, Reject last, int limit, int bytes) {
+    static Query after(int tableId, Reject last, int limit, int bytes) {
       return new Query(tableId, last.time(), last.id(), limit, bytes);
     }
 
-    static Query firstWhole(int tableId) {
-      return new Query(tableId, Times.BEGINNING, "", 1, 1);
+    static Query first(int tableId, int bytes) {
+      return new Query(tableId, Times.BEGINNING, "", 1, bytes);
     }
   }
 

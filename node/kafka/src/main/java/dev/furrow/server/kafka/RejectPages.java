@@ -2,6 +2,7 @@ package dev.furrow.server.kafka;
 
 import dev.furrow.core.Futures;
 import dev.furrow.replication.Receipt;
+import dev.furrow.server.scheduling.Ticket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,6 +41,8 @@ final class RejectPages {
   private final Quarantine quarantine;
   private final int tableId;
   private final long time;
+  private final int pageSize;
+  private final int pageBytes;
   private final List<Drawer> drawers = new ArrayList<>();
 
   /** What each shard gave to the last page. */
@@ -47,12 +50,23 @@ final class RejectPages {
 
   /** Has at least the rejects that were filed by {@code time}. */
   RejectPages(Quarantine quarantine, int tableId, long time) {
+    this(quarantine, tableId, time, PAGE, PAGE_BYTES);
+  }
+
+  /** The same, with only the start of each value. */
+  static RejectPages ofPreviews(Quarantine quarantine, int tableId, long time, int wanted) {
+    return new RejectPages(quarantine, tableId, time, Math.min(wanted, PAGE), 0);
+  }
+
+  private RejectPages(Quarantine quarantine, int tableId, long time, int pageSize, int pageBytes) {
+    this.pageSize = pageSize;
+    this.pageBytes = pageBytes;
     this.quarantine = quarantine;
     this.tableId = tableId;
     this.time = time;
     for (int shard : quarantine.shards()) {
       drawers.add(new Drawer(shard));
-      fetch(drawers.getLast(), Quarantine.Query.firstWhole(tableId));
+      fetch(drawers.getLast(), Quarantine.Query.first(tableId, pageBytes));
     }
   }
 
@@ -64,8 +78,11 @@ final class RejectPages {
         int share = drawers.size();
         fetch(
             drawer,
-            Quarantine.Query.wholeAfter(
-                tableId, drawer.edge, Math.ceilDiv(PAGE, share), Math.ceilDiv(PAGE_BYTES, share)));
+            Quarantine.Query.after(
+                tableId,
+                drawer.edge,
+                Math.ceilDiv(pageSize, share),
+                Math.ceilDiv(pageBytes, share)));
       }
     }
     Reject last =
@@ -84,6 +101,18 @@ final class RejectPages {
       }
     }
     return List.copyOf(page.values());
+  }
+
+  /** The oldest, from as many pages as it takes. */
+  List<Reject> first(int count) {
+    List<Reject> found = new ArrayList<>();
+    List<Reject> page;
+    do {
+      Ticket.current().check();
+      page = nextPage();
+      found.addAll(page.subList(0, Math.min(page.size(), count - found.size())));
+    } while (!page.isEmpty() && found.size() < count);
+    return found;
   }
 
   /** Takes some of the last page out of every shard that has them, and waits for that. */

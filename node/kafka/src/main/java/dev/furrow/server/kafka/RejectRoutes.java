@@ -18,6 +18,7 @@ import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.http.Disclosures.Grant;
 import dev.furrow.server.http.Disclosures.Way;
 import dev.furrow.server.http.Request;
+import dev.furrow.server.http.Response;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.http.TimelyChanges;
@@ -26,20 +27,22 @@ import dev.furrow.server.ingest.Propagation;
 import dev.furrow.server.ingest.RowBodies;
 import dev.furrow.server.kafka.RejectReplay.OnConflict;
 import dev.furrow.server.node.ShardCalls;
+import dev.furrow.server.scheduling.FairPool;
+import dev.furrow.store.compaction.Niceness;
 import dev.furrow.timeline.Timeline;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Lists quarantined records, reads them again under the present definition, or gives them up. */
-final class RejectRoutes implements RouteGroup {
+final class RejectRoutes implements RouteGroup, AutoCloseable {
   private static final int DEFAULT_LIMIT = 100;
   private static final int MOST_LISTED = 10_000;
+  private static final int MOST_WAITING = 64;
 
   private record Listed(
       String target,
@@ -65,6 +68,13 @@ final class RejectRoutes implements RouteGroup {
   private final RejectReplay replay;
   private final RejectDiscard discard;
 
+  /** A call may hold tens of megabytes, so few run at once, and one of each team's. */
+  private final FairPool listing =
+      FairPool.patient(1, 1, MOST_WAITING, Niceness.yieldingThreads("rejects"));
+
+  private final FairPool changing =
+      FairPool.patient(1, 2, MOST_WAITING, Niceness.yieldingThreads("replay"));
+
   RejectRoutes(
       Path dataFolder,
       Timeline timeline,
@@ -85,9 +95,20 @@ final class RejectRoutes implements RouteGroup {
 
   @Override
   public void addTo(Routes routes) {
-    routes.get("/v1/rejects", Access.ANY_TOKEN, this::list).takes("target", "limit");
-    routes.post("/v1/rejects/replay", Access.role(Role.WRITER), this::replay);
-    routes.post("/v1/rejects/discard", Access.role(Role.WRITER), this::discard);
+    routes.get("/v1/rejects", Access.ANY_TOKEN, on(listing, this::list)).takes("target", "limit");
+    routes.post("/v1/rejects/replay", Access.role(Role.WRITER), on(changing, this::replay));
+    routes.post("/v1/rejects/discard", Access.role(Role.WRITER), on(changing, this::discard));
+  }
+
+  private static Routes.Handler on(FairPool threads, Function<Request, Object> call) {
+    return request ->
+        Futures.await(threads.run(request.ticket(), () -> Response.json(call.apply(request))));
+  }
+
+  @Override
+  public void close() {
+    listing.close();
+    changing.close();
   }
 
   /** A raw record may hold fields that were never meant to be shared, so only its team sees it. */
@@ -111,36 +132,32 @@ final class RejectRoutes implements RouteGroup {
     for (Table table : tables) {
       Role role = request.actor().has(Role.WRITER) ? Role.WRITER : Role.READER;
       request.actor().require(role, table.team(), table.name());
-      Quarantine.Query query = Quarantine.Query.previews(table.id(), limit);
-      Map<Reject, Reject> found = new TreeMap<>(Reject.AS_FILED);
-      for (Quarantine.Page page :
-          Futures.awaitAll(
-              quarantine.shards().stream()
-                  .map(shard -> quarantine.page(shard, time, query))
-                  .toList())) {
-        page.rejects().forEach(reject -> found.merge(reject, reject, Reject::alsoFiledAs));
-        more |= page.more();
+      RejectPages pages = RejectPages.ofPreviews(quarantine, table.id(), time, limit);
+      List<Reject> found = pages.first(limit + 1);
+      if (found.size() > limit) {
+        found.removeLast();
+        more = true;
       }
-      found.values().removeIf(reject -> ErasedRejects.has(reject, table.id(), catalog));
+      found.removeIf(reject -> ErasedRejects.has(reject, table.id(), catalog));
       disclosures.recordAll(
           new Grant(request.actor(), Way.REJECT, Restrictions.on(catalog, table), time),
-          found.values().stream()
+          found.stream()
               .map(
                   reject ->
                       reject.entity() instanceof String key
                           ? EntityKey.of(key)
                           : Disclosures.NOBODY));
-      found.values().forEach(reject -> listed.add(listed(table, reject)));
+      found.forEach(reject -> listed.add(listed(table, reject)));
+      listed.sort(
+          Comparator.comparingLong(Listed::time)
+              .thenComparingInt(Listed::partition)
+              .thenComparingLong(Listed::offset));
+      if (listed.size() > limit) {
+        listed.subList(limit, listed.size()).clear();
+        more = true;
+      }
     }
-    List<Listed> oldest =
-        listed.stream()
-            .sorted(
-                Comparator.comparingLong(Listed::time)
-                    .thenComparingInt(Listed::partition)
-                    .thenComparingLong(Listed::offset))
-            .toList();
-    return new Listing(
-        oldest.subList(0, Math.min(limit, oldest.size())), more || oldest.size() > limit);
+    return new Listing(listed, more);
   }
 
   private static Listed listed(Table table, Reject reject) {

@@ -10,6 +10,7 @@ import dev.furrow.acceptance.ingest.Accounts.Event;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.ReadRequest;
 import dev.furrow.client.Reading;
+import dev.furrow.client.Request;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
@@ -128,6 +129,34 @@ class HarmlessRecordsTest {
       topic.send(List.of(event));
       accounts.awaitTotals(1, List.of(event));
       assertThat(accounts.rejects().at("/0/reason").asString()).contains("limit of 8 MiB");
+    }
+  }
+
+  @Test
+  void manyLongListsOfRejectsFitTheHeap() {
+    try (TestTopic topic = KAFKA.topic("spoilt", 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      topic.sendDated(0, hourAgo, Collections.nCopies(10_001, "garbage ".repeat(90)));
+      accounts.awaitCaughtUp();
+      Request list =
+          Request.get("/v1/rejects?target=spoilt&limit=10000").withTimeout(Duration.ofMinutes(3));
+
+      Futures.awaitAll(
+          IntStream.range(0, 12)
+              .mapToObj(
+                  _ ->
+                      accounts
+                          .client
+                          .sendAsync(list)
+                          .thenAccept(
+                              answer -> {
+                                JsonNode listing = answer.orThrow().json();
+                                assertThat(listing.get("rejects").size()).isEqualTo(10_000);
+                                assertThat(listing.at("/rejects/9999/offset").asInt())
+                                    .isEqualTo(9_999);
+                                assertThat(listing.get("more").asBoolean()).isTrue();
+                              }))
+              .toList());
     }
   }
 
