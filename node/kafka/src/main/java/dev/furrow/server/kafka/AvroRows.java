@@ -33,7 +33,6 @@ final class AvroRows extends FramedRows {
     void read() throws IOException;
   }
 
-  private final SchemaRegistry registry;
   private BinaryDecoder in = DecoderFactory.get().binaryDecoder(new byte[0], null);
   private int recordBytes;
 
@@ -41,8 +40,7 @@ final class AvroRows extends FramedRows {
   private long skipsLeft;
 
   AvroRows(RowReader reader, SchemaRegistry registry) {
-    super("Avro", reader);
-    this.registry = registry;
+    super("Avro", reader, registry);
   }
 
   @Override

@@ -26,6 +26,10 @@ abstract class FramedRows {
   private static final int MOST_SCHEMAS = 1_000;
   private static final int LONGEST_DECIMAL = 64;
 
+  /** As text. Parsed, they take several times as much. */
+  private static final long MOST_SCHEMA_BYTES =
+      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+
   /** A registry may be asked before it has heard of a new schema, so its refusals expire. */
   private static final long REFUSAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -41,13 +45,16 @@ abstract class FramedRows {
 
   final Set<String> undeclared = new LinkedHashSet<>();
 
+  final SchemaRegistry registry;
   private final String format;
   private final RowReader reader;
   private final Member root;
   private final Map<Integer, Layout> layouts = new HashMap<>();
   private final Map<Integer, Refusal> unusable = new HashMap<>();
+  private long forgottenBytes;
 
-  FramedRows(String format, RowReader reader) {
+  FramedRows(String format, RowReader reader, SchemaRegistry registry) {
+    this.registry = registry;
     this.format = format;
     this.reader = reader;
     root = reader.members();
@@ -84,7 +91,9 @@ abstract class FramedRows {
     if (refusal != null && System.nanoTime() - refusal.since() < REFUSAL_NANOS) {
       throw refusal.cause();
     }
-    if (layouts.size() + unusable.size() >= MOST_SCHEMAS) {
+    if (layouts.size() + unusable.size() >= MOST_SCHEMAS
+        || registry.fetchedBytes() - forgottenBytes > MOST_SCHEMA_BYTES) {
+      forgottenBytes = registry.fetchedBytes();
       layouts.clear();
       unusable.clear();
       undeclared.clear();

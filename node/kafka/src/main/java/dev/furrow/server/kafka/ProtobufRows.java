@@ -17,11 +17,9 @@ import java.util.function.Consumer;
 
 /** Reads rows from Protobuf records, by the names that their writers' schemas give the fields. */
 final class ProtobufRows extends FramedRows {
-  private final SchemaRegistry registry;
 
   ProtobufRows(RowReader reader, SchemaRegistry registry) {
-    super("Protobuf", reader);
-    this.registry = registry;
+    super("Protobuf", reader, registry);
   }
 
   @Override

@@ -57,6 +57,7 @@ final class SchemaRegistry implements AutoCloseable {
   private final @Nullable String login;
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private long fetchedBytes;
   private long gaveUpAt = System.nanoTime() - REST_NANOS;
 
   SchemaRegistry(@Nullable String url, String topic, Map<String, String> properties) {
@@ -86,6 +87,11 @@ final class SchemaRegistry implements AutoCloseable {
         "/subjects/%s/versions/%d?deleted=true"
             .formatted(encoded(reference.subject()), reference.version());
     return await(() -> fetch(path), "schema for one of the imports");
+  }
+
+  /** Of all the schemas that it has given. */
+  long fetchedBytes() {
+    return fetchedBytes;
   }
 
   private static String encoded(String subject) {
@@ -131,6 +137,7 @@ final class SchemaRegistry implements AutoCloseable {
       throw FurrowException.unavailable(
           "the schema registry gave no schema (HTTP " + reply.statusCode() + ")");
     }
+    fetchedBytes += reply.body().length;
     return registered(body);
   }
 
