@@ -5,6 +5,7 @@ import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.models.Predictor;
+import dev.furrow.catalog.monitors.Monitor;
 import dev.furrow.catalog.tables.FileList;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.Erasure;
@@ -37,6 +38,9 @@ public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
 
   private static final int ANNEXED_RESULT_BYTES = 100;
   private static final int ERASURE_BYTES = 52;
+
+  /** Nobody is asked before a result is added, so a monitor counts with all that it will keep. */
+  private static final int MONITOR_BYTES = Monitor.RESULTS_KEPT * 400;
 
   private static final JsonMapper WITHOUT_LISTS =
       Json.MAPPER
@@ -114,6 +118,7 @@ public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
     private static long bytes(@Nullable Object record) {
       return switch (record) {
         case null -> 0;
+        case Monitor monitor -> Math.max(MONITOR_BYTES, Json.bytes(monitor).length);
         case Erasure _ -> ERASURE_BYTES;
         case Load load when load.annex() != null -> ANNEXED_LOAD_BYTES;
         case GateResult result when result.annex() != null ->

@@ -16,6 +16,7 @@ public record CatalogBudget(long bytes) {
       new CatalogBudget(Runtime.getRuntime().maxMemory() / 16);
 
   private static final int LARGE_COMMAND_BYTES = 64 << 10;
+  private static final int FEW_MONITORS = 4;
 
   /** How much of the audit log, of loads and of gate results stays out of the annex. */
   public long recentBytes() {
@@ -31,7 +32,7 @@ public record CatalogBudget(long bytes) {
   public void admit(
       Catalog known, Supplier<Catalog> current, long time, Actor actor, Command command) {
     Catalog after = known;
-    if (Json.bytes(command).length > LARGE_COMMAND_BYTES && !(command instanceof Command.OnLoad)) {
+    if (mayAddMuch(command)) {
       Catalog before = current.get();
       Outcome preview = Registry.preview(before, time, actor, command);
       preview.result(Result.class);
@@ -49,6 +50,13 @@ public record CatalogBudget(long bytes) {
                   after.size().total() >> 10,
                   bytes >> 10));
     }
+  }
+
+  private static boolean mayAddMuch(Command command) {
+    return (command instanceof Command.Apply apply
+            && apply.definitions().monitors().size() > FEW_MONITORS)
+        || (Json.bytes(command).length > LARGE_COMMAND_BYTES
+            && !(command instanceof Command.OnLoad));
   }
 
   private boolean hasRoom(CatalogSize size, Actor actor, Command command) {

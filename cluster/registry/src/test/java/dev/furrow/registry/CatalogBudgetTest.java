@@ -13,6 +13,8 @@ import dev.furrow.core.FurrowException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogBudgetTest {
@@ -58,6 +60,23 @@ class CatalogBudgetTest {
         .hasMessageContaining("no room");
     assertThatThrownBy(() -> admit(loader, patching("n".repeat(100_000), List.of())))
         .hasMessageContaining("there is no source");
+  }
+
+  @Test
+  void monitorsCountWithTheResultsThatTheyWillKeep() {
+    Actor owner = cluster.token("owner", "cards", Role.MODEL_OWNER);
+
+    assertThatThrownBy(() -> admit(owner, monitors(20))).hasMessageContaining("no room");
+    run(owner, monitors(2));
+  }
+
+  private static Command monitors(int count) {
+    return Harness.applying(
+        IntStream.range(0, count)
+            .mapToObj(
+                "{name: m%d, model: risk, team: cards, checks: {shadow: {min_requests: 1, max_error_rate: 0.1}}}"
+                    ::formatted)
+            .collect(Collectors.joining(", ", "monitors: [", "]")));
   }
 
   private void fill(Actor actor, Command command) {
