@@ -56,6 +56,21 @@ public record Gathered(List<byte[]> parts) {
     return out.toArray();
   }
 
+  /** The characters of all the texts among a part's values. */
+  public static long textLength(byte[] part) {
+    long length = 0;
+    for (Bytes.Reader in = new Bytes.Reader(part); in.remaining() > 0; ) {
+      int head = in.int8();
+      if ((head & TEXT) != 0) {
+        length += in.string().length();
+      } else if (STATUSES[head & STATUS] == Status.PRESENT) {
+        in.raw((head & WIDE) == 0 ? Long.BYTES : in.count());
+      }
+      in.raw((head & TIMED) == 0 ? 0 : 2 * Long.BYTES);
+    }
+    return length;
+  }
+
   /** In place of the values of a part that is gone, where that must not fail a whole call. */
   public static byte[] gone() {
     return new byte[0];

@@ -30,7 +30,7 @@ public final class Values implements Numbers {
   private static final byte PRESENT = (byte) Status.PRESENT.ordinal();
 
   /** Any of a node's threads may hold this much, and as much again in its answer. */
-  private static final long MAX_TEXT_LENGTH =
+  public static final long MAX_TEXT_LENGTH =
       Math.clamp(Runtime.getRuntime().maxMemory() / 512, 256 << 10, 16 << 20);
 
   private final Frame frame = new ValueFrame();
@@ -268,7 +268,12 @@ public final class Values implements Numbers {
     objects[index] = value;
     hasObjects = true;
     textLength += value == null ? 0 : value.length();
-    if (textLength > MAX_TEXT_LENGTH) {
+    requireRoomForText(textLength);
+  }
+
+  /** Throws TOO_LARGE unless one request's values may hold so many characters. */
+  public static void requireRoomForText(long length) {
+    if (length > MAX_TEXT_LENGTH) {
       throw new FurrowException(
           ErrorCode.TOO_LARGE,
           "these features hold over " + MAX_TEXT_LENGTH + " characters of text; ask for fewer");

@@ -3,17 +3,21 @@ package dev.furrow.server.serving;
 import dev.furrow.core.CompositeKey;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Level;
 import dev.furrow.core.ShardMap;
 import dev.furrow.features.Gathered;
 import dev.furrow.features.Plan;
 import dev.furrow.features.PlanPart;
+import dev.furrow.features.Values;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.models.Feeds;
 import dev.furrow.server.node.Rerouting;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
+import dev.furrow.server.scheduling.Room;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.PartReader.Answer;
 import dev.furrow.server.serving.PartReader.Kind;
@@ -42,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The caller fixes the acceptance time. Every part and link is read at it, by a copy that has
  *       it. A copy that is late is raced against another, and the time never moves.
  *   <li>If any part fails, the whole does. A value is missing only if its key is null.
+ *   <li>Parts that are asked at once may bring only short texts. If they have more, the request
+ *       takes room, and asks again for one at a time.
  *   <li>Nothing is written, so any call may be repeated.
  * </ul>
  */
@@ -69,12 +75,17 @@ public final class Gatherer {
 
   private static final int BYTES_PER_PART = 512;
 
+  /** The texts that the parts of a request may bring at once, in equal shares. */
+  private static final long SHORT_TEXT_BYTES = 32 << 10;
+
   private static final Duration CATCH_UP_WAIT = Duration.ofMillis(50);
 
   private final Timeline timeline;
   private final Shards shards;
   private final Evaluators evaluators;
   private final PartReader reader;
+  private final Room longTexts =
+      new Room(Runtime.getRuntime().maxMemory() / 16, "requests with long texts are under way");
 
   public Gatherer(
       Timeline timeline, Shards shards, ShardCalls calls, Workers workers, Evaluators evaluators) {
@@ -103,25 +114,60 @@ public final class Gatherer {
    * talks to peers, where its future may complete.
    */
   public CompletableFuture<Others> gather(Plan plan, Ask ask, boolean isReplay, Ticket ticket) {
-    return gather(plan, ask, isReplay ? Kind.REPLAY : Kind.LIVE, ticket);
+    return gather(plan, ask, isReplay ? Kind.REPLAY : Kind.LIVE, ticket, true);
   }
 
-  private CompletableFuture<Others> gather(Plan plan, Ask ask, Kind kind, Ticket ticket) {
-    Order order = new Order(kind, ask.asOf());
-    return Futures.attempt(() -> gatherAll(plan, List.of(ask), order, ticket, true))
-        .thenApply(List::getFirst);
+  private CompletableFuture<Others> gather(
+      Plan plan, Ask ask, Kind kind, Ticket ticket, boolean mayEvaluate) {
+    long share = SHORT_TEXT_BYTES / Math.max(1, plan.parts().size());
+    Order order = new Order(kind, ask.asOf(), share, DraftViews.NONE);
+    return Futures.attempt(() -> gatherAll(plan, List.of(ask), order, ticket, mayEvaluate))
+        .thenApply(List::getFirst)
+        .exceptionallyCompose(
+            failure ->
+                FurrowException.of(failure).code() == ErrorCode.TOO_LARGE
+                    ? gatherInTurn(plan, List.of(ask), new Order(kind, ask.asOf()), ticket)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Stops at the part with which the request has more text than it may. */
+  private CompletableFuture<Others> gatherInTurn(
+      Plan plan, List<Ask> ask, Order order, Ticket ticket) {
+    Room.Share memory = longTexts.shareFor(ticket.team());
+    memory.growTo(Values.MAX_TEXT_LENGTH);
+    List<Column> columns = new ArrayList<>();
+    CompletableFuture<Long> textLength = CompletableFuture.completedFuture(0L);
+    for (PlanPart part : plan.parts()) {
+      textLength =
+          textLength.thenCompose(
+              before -> {
+                Column empty = new Column(new EntityKey[1], new Answer[1]);
+                Column keyed =
+                    part.link() instanceof PlanPart.Link link
+                        ? follow(part, link, columns.get(link.part()), empty)
+                        : takeKeys(plan, part, ask, empty);
+                columns.add(keyed);
+                return read(part, ask, keyed, order, ticket, false)
+                    .thenApply(
+                        found -> {
+                          long length = before + Gathered.textLength(found.answers()[0].values());
+                          Values.requireRoomForText(length);
+                          return length;
+                        });
+              });
+    }
+    return textLength.thenApply(_ -> join(plan, columns, 0)).whenComplete((_, _) -> memory.close());
   }
 
   /** The same for a live score that a caller waits for. */
   CompletableFuture<Others> gatherInTime(Plan plan, Ask ask, Ticket ticket) {
     boolean allKnowIt = timeline.catalog().cluster().level().isAtLeast(Level.V0_5);
-    return gather(plan, ask, allKnowIt ? Kind.SCORE : Kind.LIVE, ticket);
+    return gather(plan, ask, allKnowIt ? Kind.SCORE : Kind.LIVE, ticket, true);
   }
 
   /** The same for a replay, from a thread that has no evaluator of its own. */
   public CompletableFuture<Others> gatherElsewhere(Plan plan, Ask ask, Ticket ticket) {
-    return gatherAll(plan, List.of(ask), new Order(Kind.REPLAY, ask.asOf()), ticket, false)
-        .thenApply(List::getFirst);
+    return gather(plan, ask, Kind.REPLAY, ticket, false);
   }
 
   /** The most rows for one call of {@link #forTraining}. */

@@ -45,11 +45,16 @@ final class PartReader {
    * What all the reads of one gathering share.
    *
    * @param instant what a copy must have: the acceptance time, or the snapshot of training
-   * @param bytesPerValue the most that training's values may take on average
+   * @param allowance in bulk, the bytes that values may take on average; otherwise those that one
+   *     part's texts may take, or 0 for as many as a request's
    */
-  record Order(Kind kind, long instant, long bytesPerValue, DraftViews draft) {
+  record Order(Kind kind, long instant, long allowance, DraftViews draft) {
     Order(Kind kind, long instant) {
       this(kind, instant, 0, DraftViews.NONE);
+    }
+
+    boolean isRationed() {
+      return !kind.isBulk() && allowance > 0;
     }
   }
 
@@ -65,6 +70,9 @@ final class PartReader {
 
   /** So that a shard with few of the keys has room for a few long texts. */
   private static final long SPARE_BYTES = 256 << 10;
+
+  /** No value but a text takes more. */
+  private static final long BYTES_PER_NUMBER = 64;
 
   private final Timeline timeline;
   private final Shards shards;
@@ -106,7 +114,7 @@ final class PartReader {
           .thenApply(List::of);
     }
     Bytes.Writer out = new Bytes.Writer(part.spec().length() + 128).string(part.spec());
-    out.string(order.kind().name()).int64(order.instant()).varint(order.bytesPerValue());
+    out.string(order.kind().name()).int64(order.instant()).varint(order.allowance());
     out.sized(order.draft().encode()).varint(lookups.size());
     lookups.forEach(one -> out.sized(one.key().bytes()).int64(one.eventTime()).int64(one.asOf()));
     ShardCall<byte[], byte[]> call = order.kind().isBulk() ? inBackground : promptly;
@@ -224,7 +232,7 @@ final class PartReader {
       write(answer);
       valueBytes += answer.values().length;
       if (order.kind().isBulk()
-          && valueBytes > order.bytesPerValue() * count * compiled.plan().size() + SPARE_BYTES) {
+          && valueBytes > order.allowance() * count * compiled.plan().size() + SPARE_BYTES) {
         throw new FurrowException(
             ErrorCode.TOO_LARGE,
             "these labels' texts are too long for one call; send fewer at a time");
@@ -268,6 +276,11 @@ final class PartReader {
           case TRAINING ->
               part.feeds().ofTrainingRow(evaluator, catalog, store, key, asOf, order.instant());
         };
-    return new Answer(Gathered.encode(values), lag, System.nanoTime() - began);
+    byte[] encoded = Gathered.encode(values);
+    if (order.isRationed()
+        && encoded.length > order.allowance() + BYTES_PER_NUMBER * values.size()) {
+      throw new FurrowException(ErrorCode.TOO_LARGE, "this part's texts must be asked for alone");
+    }
+    return new Answer(encoded, lag, System.nanoTime() - began);
   }
 }
