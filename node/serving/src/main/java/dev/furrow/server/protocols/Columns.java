@@ -14,9 +14,12 @@ import dev.furrow.core.Times;
 import dev.furrow.server.node.AnswerMemory;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Room;
+import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.server.serving.Scoring;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,7 +45,13 @@ final class Columns {
   /** An answer is put together in memory, where a value takes about half a kilobyte. */
   private static final int BYTES_PER_VALUE = 512;
 
+  /** More are put together on a worker, since nothing interrupts a virtual thread. */
+  private static final int FEW_VALUES = 10_000;
+
   private static final long MAX_VALUES = AnswerMemory.MAX_BYTES / BYTES_PER_VALUE;
+
+  /** A name's quotes, its colon and a comma. */
+  private static final int PUNCTUATION = 4;
 
   private static final ObjectReader ANSWERS = Json.MAPPER.reader(new WithPoints());
 
@@ -64,6 +73,24 @@ final class Columns {
           ErrorCode.TOO_LARGE,
           "ask for at most %d entities at a time with these features"
               .formatted(MAX_VALUES / features));
+    }
+  }
+
+  /**
+   * Each row's inputs go to the decision log, whose writers and readers count on a score's limit.
+   */
+  static void requireScorable(List<ObjectNode> rows) {
+    for (ObjectNode row : rows) {
+      long length = 0;
+      for (Map.Entry<String, JsonNode> input : row.properties()) {
+        length += input.getKey().length() + PUNCTUATION + input.getValue().asString("").length();
+      }
+      if (length > Scoring.MAX_BODY_BYTES) {
+        throw new FurrowException(
+            ErrorCode.TOO_LARGE,
+            "one entity's inputs may take %d KiB with their names, as a score's body may; leave out those that the model does not read"
+                .formatted(Scoring.MAX_BODY_BYTES >> 10));
+      }
     }
   }
 
@@ -182,7 +209,10 @@ final class Columns {
                 .thenComposeAsync(call, workers.interactive())
                 .thenApply(parse));
       }
-      return combine.apply(Futures.awaitAll(answers));
+      List<JsonNode> all = Futures.awaitAll(answers);
+      return (rows.size() + 1L) * width <= FEW_VALUES
+          ? combine.apply(all)
+          : Futures.await(workers.slow().run(Ticket.current(), () -> combine.apply(all)));
     }
   }
 }

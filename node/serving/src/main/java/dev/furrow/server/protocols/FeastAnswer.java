@@ -5,6 +5,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.server.http.Response;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,9 +34,9 @@ final class FeastAnswer {
       List<JsonNode> values, List<String> statuses, List<String> eventTimestamps) {}
 
   private record Metadata(
-      List<String> featureNames, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean degraded) {}
+      Set<String> featureNames, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean degraded) {}
 
-  private final List<String> names = new ArrayList<>();
+  private final Set<String> names = new LinkedHashSet<>();
   private final List<Column> columns = new ArrayList<>();
 
   /**
@@ -153,10 +154,9 @@ final class FeastAnswer {
   }
 
   private void add(String name, Column column) {
-    if (names.contains(name)) {
+    if (!names.add(name)) {
       throw FurrowException.badInput("two features are named " + name + "; set full_feature_names");
     }
-    names.add(name);
     columns.add(column);
   }
 

@@ -10,12 +10,15 @@ import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
+import dev.furrow.features.Plan;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.ColumnBodies;
+import dev.furrow.server.http.LargeBodies;
 import dev.furrow.server.http.Request;
 import dev.furrow.server.http.Response;
 import dev.furrow.server.http.RouteGroup;
@@ -26,10 +29,12 @@ import dev.furrow.server.serving.Reading;
 import dev.furrow.server.serving.ScoreRequest;
 import dev.furrow.server.serving.Scoring;
 import dev.furrow.timeline.Timeline;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -50,12 +55,14 @@ public final class FeastRoutes implements RouteGroup {
 
   private final Timeline timeline;
   private final Workers workers;
+  private final LargeBodies largeBodies;
   private final Reading reading;
   private final Scoring scoring;
 
   public FeastRoutes(Timeline timeline, Workers workers, Reading reading, Scoring scoring) {
     this.timeline = timeline;
     this.workers = workers;
+    largeBodies = new LargeBodies(workers);
     this.reading = reading;
     this.scoring = scoring;
   }
@@ -66,7 +73,12 @@ public final class FeastRoutes implements RouteGroup {
     routes.post("/get-online-features", Access.ANY_TOKEN, this::lookUp).onlyReads();
   }
 
-  private Object lookUp(Request request) {
+  private Response lookUp(Request request) {
+    return largeBodies.compute(request, () -> prepare(request)).get();
+  }
+
+  /** Does the work that grows with the body, and returns that which waits. */
+  private Supplier<Response> prepare(Request request) {
     Lookup lookup = request.json(Lookup.class);
     List<String> features = Objects.requireNonNullElse(lookup.features(), List.of());
     if ((lookup.featureService() == null) == features.isEmpty()) {
@@ -81,22 +93,27 @@ public final class FeastRoutes implements RouteGroup {
     List<ObjectNode> rows = ColumnBodies.toRows(given, Columns.MAX_LOOKUPS);
     return lookup.featureService() == null
         ? read(request.actor(), features, lookup.fullFeatureNames(), given.keySet(), rows)
-        : score(lookup.featureService(), request.actor(), given.keySet(), rows);
+        : () -> score(lookup.featureService(), request.actor(), given.keySet(), rows);
   }
 
   /** It refuses the lag that a model would by default. */
-  private Response read(
+  private Supplier<Response> read(
       Actor caller,
       List<String> features,
       boolean fullNames,
       Set<String> columns,
       List<ObjectNode> rows) {
+    if (features.size() > Plan.MAX_FEATURES) {
+      throw new FurrowException(
+          ErrorCode.TOO_LARGE, "one lookup takes at most " + Plan.MAX_FEATURES + " features");
+    }
     List<FeatureRef> asked =
         features.stream().map(feature -> refOf(required(feature, "features"))).toList();
     List<FeatureRef> refs = asked.stream().filter(ref -> !isMark(ref)).toList();
     if (refs.isEmpty()) {
       throw FurrowException.badInput("features must name a feature beside " + FeastAnswer.MARK);
     }
+    Set<FeatureRef> read = new HashSet<>(refs);
     boolean isGuarded =
         asked.stream().anyMatch(ref -> ref.feature().equals(FeastAnswer.GUARD) && isMark(ref));
     String entity = timeline.catalog().entityOf(refs);
@@ -107,27 +124,29 @@ public final class FeastRoutes implements RouteGroup {
         fullNames
             ? features.stream().map(feature -> feature.replace(":", "__")).toList()
             : asked.stream().map(FeatureRef::feature).toList();
-    long instant = Instants.sharedBy(timeline, rows.size());
-    return Columns.lookUp(
-        workers,
-        rows,
-        asked.size(),
-        row ->
-            reading.readFresh(
-                caller,
-                new Reading.Query(
-                    keyOf(row, entity),
-                    Columns.keysOf(row, others),
-                    spelled,
-                    Times.NEVER,
-                    Times.NEVER,
-                    row,
-                    null,
-                    null),
-                instant),
-        readings ->
-            FeastAnswer.ofReadings(
-                keys, rows, names, i -> !refs.contains(asked.get(i)), isGuarded, readings));
+    return () -> {
+      long instant = Instants.sharedBy(timeline, rows.size());
+      return Columns.lookUp(
+          workers,
+          rows,
+          asked.size(),
+          row ->
+              reading.readFresh(
+                  caller,
+                  new Reading.Query(
+                      keyOf(row, entity),
+                      Columns.keysOf(row, others),
+                      spelled,
+                      Times.NEVER,
+                      Times.NEVER,
+                      row,
+                      null,
+                      null),
+                  instant),
+          readings ->
+              FeastAnswer.ofReadings(
+                  keys, rows, names, i -> !read.contains(asked.get(i)), isGuarded, readings));
+    };
   }
 
   /** Feast's answers begin with every join key. */
@@ -147,6 +166,7 @@ public final class FeastRoutes implements RouteGroup {
   private Response score(String model, Actor caller, Set<String> columns, List<ObjectNode> rows) {
     Catalog catalog = timeline.catalog();
     Model named = catalog.model(model);
+    Columns.requireScorable(rows);
     ModelVersion version =
         Objects.requireNonNullElse(named.resolve(Alias.CHAMPION, Times.NEVER), named.latest());
     String entity = Columns.keyColumn(catalog, named, Alias.CHAMPION, version, columns);

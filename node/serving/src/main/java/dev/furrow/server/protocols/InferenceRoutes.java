@@ -223,6 +223,7 @@ public final class InferenceRoutes implements RouteGroup {
       }
     }
     List<ObjectNode> rows = ColumnBodies.toRows(columns, Columns.MAX_LOOKUPS);
+    Columns.requireScorable(rows);
     List<EntityKey> keys = rows.stream().map(row -> EntityKey.of(row.get(entity))).toList();
     requireNamedVersion(request, model.alias(alias).moveAt(asked.asOf()), keys);
     long instant = Instants.sharedBy(timeline, rows.size());

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes a scoring request to a copy of its entity's shard, has it answered there, and logs it. */
 public final class Scoring implements RouteGroup {
   /** Inputs are kept in the decision log, which holds this much in a field. */
-  private static final int MAX_BODY_BYTES = 32 << 10;
+  public static final int MAX_BODY_BYTES = 32 << 10;
 
   private static final Duration DURABLE_WAIT = Duration.ofSeconds(4);
   private static final Duration ALIAS_WAIT = Duration.ofMillis(250);
