@@ -18,6 +18,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -182,6 +183,93 @@ class HeavyRequestsTest {
   }
 
   @Test
+  void longTextsOfManyPartsAreRefusedBeforeTheyAreAllGathered() {
+    List<String> pages = IntStream.range(0, 8).mapToObj(page -> "p" + page).toList();
+    owner.apply(
+        """
+        views:
+          - {name: letters, version: 1, team: cards, entity: borrower, time: at, feed: stream,
+             watermark: caught_up, complete_from: 2020-01-01T00:00:00Z, features: {%s, sender: long}}
+        """
+            .formatted(
+                pages.stream().map("%s: string"::formatted).collect(Collectors.joining(","))));
+    Map<String, Object> letter =
+        new HashMap<>(Map.of("borrower", 2, "at", "2021-01-01T00:00:00Z", "sender", 2));
+    pages.forEach(page -> letter.put(page, page.repeat(30_000)));
+    owner.client().write("letters@v1", Body.json(List.of(letter)));
+    List<String> all =
+        IntStream.rangeClosed(1, 64)
+            .boxed()
+            .flatMap(
+                ago -> pages.stream().map(page -> "letters@v1:%s ago %ds".formatted(page, ago)))
+            .toList();
+    List<String> few =
+        List.of(
+            "letters@v1:p0 ago 1s",
+            "letters@v1:p1 via letters@v1:sender",
+            "letters@v1:sender ago 2s");
+
+    assertThat(atOnce(8 * AT_ONCE, "/v1/read", Map.of("entity", 2, "features", all)))
+        .extracting(Response::status)
+        .contains(413)
+        .isSubsetOf(413, 429);
+    assertThat(atOnce("/v1/read", Map.of("entity", 2, "features", few)))
+        .allSatisfy(
+            answer ->
+                assertThat(answer.orThrow().json().findValuesAsString("value"))
+                    .containsExactly("p0".repeat(30_000), "p1".repeat(30_000), "2"));
+  }
+
+  @Test
+  void aLookupOfNobodyHasAReadsLimitOfFeatures() {
+    List<String> features =
+        IntStream.rangeClosed(1, 10_001).mapToObj("notes:text ago %ds"::formatted).toList();
+    Object lookup =
+        Map.of(
+            "features",
+            features,
+            "full_feature_names",
+            true,
+            "entities",
+            Map.of("borrower", List.of()));
+
+    assertThat(owner.client().send(post("/get-online-features", lookup)).status()).isEqualTo(413);
+  }
+
+  @Test
+  void otherProtocolsPutNoLargerInputsInTheLogThanAScoreMay() {
+    Map.of(32_000, 200, 33_000, 413)
+        .forEach(
+            (length, status) -> {
+              List<String> memo = List.of("x".repeat(length));
+              Object lookup =
+                  Map.of(
+                      "feature_service",
+                      "fraud",
+                      "entities",
+                      Map.of("borrower", List.of(9), "memo", memo));
+              Object tensors =
+                  List.of(
+                      Map.of("name", "entity", "data", List.of(9)),
+                      Map.of("name", "memo", "data", memo));
+
+              assertThat(
+                      Stream.of(
+                          post("/get-online-features", lookup),
+                          post("/v2/models/fraud/infer", Map.of("inputs", tensors))))
+                  .map(request -> owner.client().send(request).status())
+                  .containsOnly(status);
+            });
+  }
+
+  @Test
+  void aSplitIntoMoreShardsThanTheHeapsHoldIsRefused() {
+    assertThat(owner.client().send(post("/v1/shards/split", Map.of("to", 16_384))).text())
+        .contains("add nodes or memory first");
+    assertThat(owner.client().get("/v1/shards").get("splitting").asBoolean()).isFalse();
+  }
+
+  @Test
   void bodiesThatSwellWhenParsedAreRefused() {
     Object column = Map.of("name", "entity", "data", Collections.nCopies(250_000, List.of(1)));
     Object frame = Map.of("borrower", Collections.nCopies(500_000, Map.of("a", 1)));
@@ -246,7 +334,11 @@ class HeavyRequestsTest {
   }
 
   private static List<Response> atOnce(String path, Object body) {
-    return IntStream.range(0, AT_ONCE)
+    return atOnce(AT_ONCE, path, body);
+  }
+
+  private static List<Response> atOnce(int count, String path, Object body) {
+    return IntStream.range(0, count)
         .mapToObj(_ -> owner.client().sendAsync(post(path, body)))
         .toList()
         .stream()

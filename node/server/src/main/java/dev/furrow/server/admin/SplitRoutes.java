@@ -3,6 +3,8 @@ package dev.furrow.server.admin;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.shards.Splits;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.ShardMap;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.server.http.Access;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Raises the number of shards, and tells how far that has got. */
 public final class SplitRoutes implements RouteGroup {
+  /** An idle copy takes a twentieth of this with one table, and more with each. */
+  private static final long HEAP_PER_COPY = 1 << 20;
+
   private record Order(@Nullable Integer to) {}
 
   private record Standing(int shards, int wanted, boolean splitting) {}
@@ -36,7 +41,24 @@ public final class SplitRoutes implements RouteGroup {
 
   private Result.Done split(Request request) {
     int count = Bodies.required(request.json(Order.class).to(), "to");
+    requireRoomFor(count);
     return changes.submit(request, new Command.SplitShards(count), Result.Done.class);
+  }
+
+  /** A split can't be undone, and one that filled the heaps would do so again at every start. */
+  private void requireRoomFor(int count) {
+    Catalog catalog = timeline.currentCatalog();
+    long nodes = Math.max(1, catalog.nodes().stream().filter(node -> !node.draining()).count());
+    long most =
+        Runtime.getRuntime().maxMemory()
+            / HEAP_PER_COPY
+            * nodes
+            / Math.min(nodes, catalog.cluster().copies());
+    if (count > Math.max(most, standing().wanted()) && count <= ShardMap.MAX_SHARDS) {
+      throw FurrowException.refused(
+          "%d nodes with this one's heap have room for %d shards; add nodes or memory first"
+              .formatted(nodes, most));
+    }
   }
 
   private Standing standing() {
