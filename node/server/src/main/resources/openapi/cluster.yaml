@@ -501,7 +501,7 @@ paths:
                 team: {type: string}
                 roles: {type: array, items: {$ref: '#/components/schemas/Role'}}
                 expires: {$ref: '#/components/schemas/Duration', description: 'How long it works. Default: until it is revoked.'}
-                holder: {type: string, description: 'Who has it: oidc:SUB, or any name. With single sign-on, model_owner and approver need one.'}
+                holder: {type: string, description: 'Who has it: USERNAME oidc:SUB, or a plain name. With single sign-on, model_owner and approver need one.'}
       responses:
         '200':
           description: The secret, which is shown only here.

@@ -54,7 +54,7 @@ final class TokensCommand extends Subcommand implements Runnable {
               names = "--holder",
               paramLabel = "WHO",
               description =
-                  "Who has it: oidc:SUB, or any name. A holder can't approve their own version.")
+                  "Who has it: 'USERNAME oidc:SUB', or a plain name. Nobody approves their own version.")
           @Nullable String holder) {
     JsonNode answer =
         client()

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class AccessRules {
   private static final Duration LONGEST_LIFE = Duration.ofDays(3_650);
   private static final int LONGEST_HOLDER = 1_000;
+
+  /** Only the username ties a person to an older token that is named for them. */
+  private static final Pattern PERSON =
+      Pattern.compile("\\S(.*\\S)? " + Identity.PREFIX + "\\S(.*\\S)?");
 
   private AccessRules() {}
 
@@ -94,13 +99,16 @@ final class AccessRules {
       Deliberation.requireAtMost(LONGEST_HOLDER, holder, "a holder");
       if (!holder.contains(Identity.PREFIX)) {
         Names.require(holder);
+      } else if (!PERSON.matcher(holder).matches()) {
+        throw FurrowException.badInput(
+            "give a person as 'USERNAME oidc:SUB', as `furrow tokens whoami` shows it to them");
       }
     } else if (deliberation.since(Level.V0_5)
         && deliberation.catalog.signOn() != null
         && (command.roles().contains(Role.MODEL_OWNER)
             || command.roles().contains(Role.APPROVER))) {
       throw FurrowException.badInput(
-          "with single sign-on, a token that can register or approve models needs a holder, so that nobody approves their own version; give --holder oidc:SUB, as `furrow tokens whoami` shows it to that person, or a service's name");
+          "with single sign-on, a token that can register or approve models needs a holder, so that nobody approves their own version; give --holder 'USERNAME oidc:SUB', as `furrow tokens whoami` shows it to that person, or a service's name");
     }
   }
 

@@ -152,13 +152,27 @@ class SignOnTest {
     cluster.apply(gate("recorded: [review]"));
     assertThat(cluster.refused(ErrorCode.BAD_INPUT, ADMIN, creating("laptop", null)).message())
         .contains("--holder");
-    cluster.run(heldBy("oidc:4711", "laptop"), REGISTER);
+    cluster.run(heldBy("annie oidc:4711", "laptop"), REGISTER);
 
     for (Actor author :
         List.of(signOn("zed", cluster.catalog()), heldBy("ann oidc:4711", "desk"))) {
       cluster.refused(ErrorCode.FORBIDDEN, author, Harness.passing(1, "review"));
     }
-    cluster.run(heldBy("oidc:12", "colleague"), Harness.passing(1, "review"));
+    cluster.run(heldBy("bo oidc:12", "colleague"), Harness.passing(1, "review"));
+  }
+
+  @Test
+  void aHolderIsTiedToTheTokenThatHasTheirUsername() {
+    cluster.apply(gate("recorded: [review]"));
+    cluster.apply(OFF);
+    cluster.run(cluster.token("ann", "cards", Role.MODEL_OWNER), REGISTER);
+    cluster.apply(OIDC);
+
+    for (String untied : List.of("oidc:4711", "ann oidc:4711 ", "ann oidc: 4711", "ann oidc:")) {
+      cluster.refused(ErrorCode.BAD_INPUT, ADMIN, creating("laptop", untied));
+    }
+    cluster.refused(
+        ErrorCode.FORBIDDEN, heldBy("ann oidc:4711", "laptop"), Harness.passing(1, "review"));
   }
 
   private static Command creating(String token, String holder) {
