@@ -77,7 +77,8 @@ final class Blame {
     if (refusal == null) {
       return wasPutToIt(request) ? refusedOnlyLive(request, ours, other) : new Scored();
     }
-    if (refusal.cause() == Cause.FEED && metAnOutage(request)) {
+    if (refusal.cause() == Cause.FEED
+        && (metAnOutage(request) || Interruptions.areBlamedBy(refusal.text()))) {
       return NOT_ITS_OWN;
     }
     if (other == null ? isAnyVersions(refusal, request) : isShared(refusal, request, other)) {

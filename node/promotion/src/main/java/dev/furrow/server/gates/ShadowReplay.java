@@ -34,6 +34,7 @@ import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.DraftViews;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
+import dev.furrow.server.serving.Interruptions;
 import dev.furrow.server.serving.Others;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
@@ -70,6 +71,7 @@ public final class ShadowReplay {
   private final DecisionSearch log;
   private final Evaluators evaluators;
   private final Gatherer gatherer;
+  private final Interruptions interruptions;
   private final ShardCall<byte[], byte[]> inShard;
 
   public ShadowReplay(
@@ -79,7 +81,9 @@ public final class ShadowReplay {
       Models models,
       Evaluators evaluators,
       Gatherer gatherer,
+      Interruptions interruptions,
       DecisionSearch log) {
+    this.interruptions = interruptions;
     this.gatherer = gatherer;
     this.timeline = timeline;
     this.log = log;
@@ -251,6 +255,7 @@ public final class ShadowReplay {
                   .with(asked.others().values()));
       lag =
           excessLag(
+              store,
               model
                   .feeds()
                   .ofTrainingRow(
@@ -281,16 +286,21 @@ public final class ShadowReplay {
     }
   }
 
-  private @Nullable String excessLag(Feeds.Lag own, Asked asked, Order order) {
+  private @Nullable String excessLag(ShardStore store, Feeds.Lag own, Asked asked, Order order) {
     Feeds.Lag lag = own.worse(asked.others().lag());
     long tolerated =
         timeline.catalog().model(order.model()).toleratedLag(versionOf(order), asked.time());
-    return lag.micros() <= tolerated
-        ? null
-        : "%s was over %s behind"
+    if (lag.micros() <= tolerated) {
+      return null;
+    }
+    String text =
+        "%s was over %s behind"
             .formatted(
                 lag.table().isEmpty() ? "the cluster's time" : lag.table(),
                 Durations.formatMicros(tolerated));
+    return interruptions.explain(timeline, store, asked.entity(), asked.time(), lag, tolerated)
+        ? Interruptions.blamedIn(text)
+        : text;
   }
 
   private ModelVersion versionOf(Order order) {

@@ -2,16 +2,25 @@ package dev.furrow.server.serving;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
+import dev.furrow.server.models.Feeds;
 import dev.furrow.server.node.CatalogFreshness;
+import dev.furrow.server.node.Watermarks;
 import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /**
- * The last time that the cluster could not take rows, as this node saw it: it was down or out of
+ * The last times that the cluster could not take rows, as this node saw them: it was down or out of
  * touch, or a node failed. Feeds lag for a while afterwards through no fault of theirs. A refusal
- * says so, and gates and monitors read that in the decision log.
+ * or a replay says so, for gates and monitors.
  */
 public final class Interruptions {
 
@@ -23,18 +32,28 @@ public final class Interruptions {
   private static final long LEAST_GRACE = Duration.ofSeconds(30).toNanos();
 
   private static final long MOST_GRACE = Duration.ofMinutes(5).toNanos();
+  private static final int REMEMBERED = 64;
+
+  /** Enough to go back through the longest grace. */
+  private static final int MOST_STEPS_BACK = 128;
 
   /** By the steady clock. */
-  private record Span(long from, long to) {}
+  private record Span(long from, long to, boolean isOutage) {
+    /** Before that, this node can't know whether the others were well. */
+    boolean wasSeenBy(long nanos) {
+      return to - nanos <= SHORTEST + (isOutage ? 0 : FAILOVER);
+    }
+  }
 
-  private volatile Span last;
+  /** Oldest first. */
+  private volatile List<Span> spans = List.of();
+
   private volatile long wellAt;
   private int liveNodes;
 
   /** Nothing says for how long a node that starts has been down. */
   Interruptions(long nanos) {
     wellAt = nanos - Ticket.FOREVER.toNanos();
-    last = new Span(wellAt, wellAt);
   }
 
   void lookAt(Timeline timeline) {
@@ -44,29 +63,82 @@ public final class Interruptions {
   }
 
   void noteWell(long nanos, int live) {
-    long failover = live < liveNodes ? FAILOVER : 0;
-    long from = wellAt - failover;
-    if (nanos - from > SHORTEST) {
-      last =
-          new Span(
-              from - last.to < LEAST_GRACE ? Math.min(from, last.from) : from, nanos + failover);
-    }
+    List<Span> seen = spansAt(nanos);
+    spans =
+        live < liveNodes ? plus(seen, new Span(nanos - FAILOVER, nanos + FAILOVER, false)) : seen;
     liveNodes = live;
     wellAt = nanos;
   }
 
-  /** Whether a feed kept up until the interruption, and has yet to get past it. */
-  boolean explain(long nanos, long lagMicros, long toleratedMicros) {
+  private List<Span> spansAt(long nanos) {
     long well = wellAt;
-    Span span = nanos - well > SHORTEST ? new Span(well, nanos) : last;
-    long lag = MICROSECONDS.toNanos(lagMicros);
-    return nanos - span.to
-            <= Math.min(lag, Math.clamp(span.to - span.from, LEAST_GRACE, MOST_GRACE))
-        && lag - MICROSECONDS.toNanos(toleratedMicros) <= nanos - span.from;
+    return nanos - well > SHORTEST ? plus(spans, new Span(well, nanos, true)) : spans;
+  }
+
+  private static List<Span> plus(List<Span> earlier, Span next) {
+    return Stream.concat(earlier.stream().skip(earlier.size() / REMEMBERED), Stream.of(next))
+        .toList();
+  }
+
+  /** Whether they are why an entity's feed lagged by more than is tolerated at {@code asOf}. */
+  public boolean explain(
+      Timeline timeline,
+      ShardStore store,
+      EntityKey entity,
+      long asOf,
+      Feeds.Lag lag,
+      long tolerated) {
+    long nanos = System.nanoTime() - MICROSECONDS.toNanos(timeline.now() - asOf);
+    Catalog catalog = timeline.catalog();
+    if (lag.micros() == Long.MAX_VALUE
+        || nanos - spansAt(System.nanoTime()).getLast().to > MOST_GRACE
+        || !(catalog.findTable(lag.table()) instanceof Table table)) {
+      return false;
+    }
+    LongUnaryOperator watermarkAt = time -> Watermarks.of(catalog, table, store, entity, time);
+    // One that is catching up has passed the point at which it stopped, so follow it back.
+    long point = asOf - lag.micros();
+    for (int step = 0; step < MOST_STEPS_BACK && point != ShardStore.NO_WATERMARK; step++) {
+      if (explain(nanos, asOf - point, tolerated)
+          && watermarkAt.applyAsLong(point + tolerated) >= point) {
+        return true;
+      }
+      long earlier = watermarkAt.applyAsLong(point + tolerated / 2);
+      if (earlier >= point) {
+        break;
+      }
+      point = earlier;
+    }
+    return false;
+  }
+
+  /** Whether a feed kept up until an interruption, and has not had its time to recover since. */
+  boolean explain(long nanos, long behindForMicros, long toleratedMicros) {
+    long behindFor = MICROSECONDS.toNanos(behindForMicros);
+    long excess = behindFor - MICROSECONDS.toNanos(toleratedMicros);
+    long downSince = 0;
+    for (Span span : spansAt(nanos).reversed()) {
+      if (span.wasSeenBy(nanos)) {
+        if (nanos - span.to > behindFor) {
+          return false;
+        }
+        long length = span.to - span.from;
+        long grace = Math.clamp(length + downSince, LEAST_GRACE, MOST_GRACE);
+        if (excess <= nanos - span.from && nanos - span.to - downSince <= grace) {
+          return true;
+        }
+        downSince += span.isOutage ? length : 0;
+      }
+    }
+    return false;
   }
 
   static FurrowException blamedIn(FurrowException stale) {
-    return new FurrowException(stale.code(), stale.getMessage() + NOTE);
+    return new FurrowException(stale.code(), blamedIn(String.valueOf(stale.getMessage())));
+  }
+
+  public static String blamedIn(String lag) {
+    return lag + NOTE;
   }
 
   public static boolean areBlamedBy(String refusal) {

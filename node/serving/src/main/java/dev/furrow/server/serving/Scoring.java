@@ -105,6 +105,10 @@ public final class Scoring implements RouteGroup {
             });
   }
 
+  public Interruptions interruptions() {
+    return interruptions;
+  }
+
   @Override
   public void addTo(Routes routes) {
     routes
@@ -285,10 +289,7 @@ public final class Scoring implements RouteGroup {
 
   private CompletableFuture<byte[]> assess(Assessment assessment, Holder holder, Ticket ticket) {
     if (assessment.staleOnEveryNode() instanceof FurrowException stale) {
-      boolean isOurs =
-          interruptions.explain(
-              System.nanoTime(), assessment.feeds().micros(), assessment.toleratedLag());
-      return Futures.refusal(isOurs ? Interruptions.blamedIn(stale).onEveryNode() : stale);
+      return refuse(assessment, stale);
     }
     return evaluators
         .assess(assessment, ticket)
@@ -307,12 +308,24 @@ public final class Scoring implements RouteGroup {
     }
     // Other nodes would spend on its parts the time that the stream needs to catch up.
     if (assessment.staleOnEveryNode() instanceof FurrowException stale) {
-      return Futures.refusal(stale);
+      return refuse(assessment, stale);
     }
     return evaluators.after(
         assessment.gatheredInTime(gatherer, ticket),
         ticket,
         whole -> assess(whole, holder, ticket));
+  }
+
+  private CompletableFuture<byte[]> refuse(Assessment assessment, FurrowException stale) {
+    boolean isOurs =
+        interruptions.explain(
+            timeline,
+            assessment.store(),
+            assessment.question().request().entity(),
+            assessment.asOf(),
+            assessment.feeds(),
+            assessment.toleratedLag());
+    return Futures.refusal(isOurs ? Interruptions.blamedIn(stale).onEveryNode() : stale);
   }
 
   private CompletableFuture<byte[]> logged(

@@ -35,6 +35,34 @@ class InterruptionsTest {
   }
 
   @Test
+  void aNodeThatKeepsFailingExcusesNoFeedForLong() {
+    wellBetween(0, 999, 3);
+    for (int second = 1_000; second < 1_080; second += 8) {
+      wellBetween(second, second + 3, 2);
+      wellBetween(second + 4, second + 7, 3);
+    }
+    assertThat(excusesAt(1_079, 1_070)).isTrue();
+    assertThat(excusesAt(1_079, 1_020)).as("dead for a minute").isFalse();
+  }
+
+  @Test
+  void aSecondOutageDoesNotUseUpAFeedsTime() {
+    wellBetween(0, 1_000, 1);
+    wellBetween(1_010, 1_015, 1);
+    wellBetween(1_600, 1_950, 1);
+    assertThat(excusesAt(1_800, 999)).isTrue();
+    assertThat(excusesAt(1_950, 999)).isFalse();
+  }
+
+  @Test
+  void aNodeExcusesNoRequestFromWhileItWasAway() {
+    wellBetween(0, 1_000, 1);
+    wellBetween(2_000, 2_010, 1);
+    assertThat(excusesAt(-60, -600)).isFalse();
+    assertThat(excusesAt(1_900, 1_100)).isFalse();
+  }
+
+  @Test
   void soDoARestartAndAFailover() {
     wellBetween(0, 10, 1);
     assertThat(excusesAt(10, -3_600)).isTrue();

@@ -1,0 +1,131 @@
+package dev.furrow.acceptance.models;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.furrow.acceptance.Owner;
+import dev.furrow.acceptance.TestCluster;
+import dev.furrow.client.Body;
+import dev.furrow.client.Promotion;
+import dev.furrow.client.Request;
+import dev.furrow.client.Response;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Times;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
+
+/** The lag that an outage leaves counts against no version. */
+class OutageLagTest {
+  @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(1);
+
+  private static final String EXCUSE = "the cluster itself was just interrupted";
+
+  private static Owner owner;
+
+  /** Both streams stop with the node. Then only `clicks` gets past the outage, and still lags. */
+  @BeforeAll
+  static void interrupt() {
+    owner = Owner.of(CLUSTER);
+    define("payments", "borrower", "caught_up");
+    define("sales", "merchant", "caught_up");
+    define("logins", "borrower", "event_time");
+    define("clicks", "borrower", "event_time");
+    serve("several", "logins", "sales");
+    serve("gradual", "clicks", "payments");
+    serve("gated", "payments", "sales");
+    owner.registerApproved("gated", manifest("logins", "payments"));
+    owner.apply("gates: [{model: gated, team: cards, checks: {shadow: {min_requests: 1}}}]");
+    beat();
+    score("gated").orThrow();
+    awaitGateRunOn(1);
+
+    beat();
+    CLUSTER.nodes().kill(CLUSTER.nodes().nodes().getFirst().name());
+    CLUSTER.nodes().startMissing();
+    await().atMost(Duration.ofMinutes(1)).until(() -> score("gradual").text().contains(EXCUSE));
+    long pastTheOutage = Times.wallClock() + Times.SECOND;
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> Times.wallClock() > pastTheOutage + 7 * Times.SECOND);
+    owner.client().heartbeat("clicks", pastTheOutage);
+  }
+
+  @AfterAll
+  static void disconnect() {
+    owner.client().close();
+  }
+
+  @Test
+  void aModelOfSeveralEntitiesIsExcused() {
+    assertThat(score("several").text()).contains(EXCUSE);
+  }
+
+  @Test
+  void aFeedIsExcusedUntilItHasCaughtUp() {
+    assertThat(score("gradual").text()).contains(EXCUSE);
+  }
+
+  @Test
+  void aCandidateIsExcusedThoughTheHolderAnswered() {
+    await().atMost(Duration.ofMinutes(1)).until(() -> score("gated").succeeded());
+
+    JsonNode result = awaitGateRunOn(2);
+
+    assertThat(result.get("evidence").asString()).contains("0 of 1 recent requests failed");
+    assertThat(result.get("passed").asBoolean()).isTrue();
+  }
+
+  private static void define(String source, String entity, String watermark) {
+    owner.apply(
+        """
+        sources: [{name: %1$s, team: cards, entity: %2$s, id: id, time: at, watermark: %3$s, complete_from: 2020-01-01T00:00:00Z}]
+        views: [{name: of_%1$s, version: 1, team: cards, source: %1$s, features: {n_%1$s: {agg: count, window: 1d}}}]
+        """
+            .formatted(source, entity, watermark));
+  }
+
+  private static String manifest(String source, String other) {
+    return "features: ['of_%s@v1:n_%<s', 'of_%s@v1:n_%<s']\nmodel: {kind: linear, weights: [1, 1], missing: 0}"
+        .formatted(source, other);
+  }
+
+  private static void serve(String model, String source, String other) {
+    int version = owner.registerApproved(model, manifest(source, other));
+    beat();
+    owner.client().promote(model, Promotion.of(version));
+  }
+
+  private static void beat() {
+    owner.client().heartbeat("logins", Times.wallClock());
+    owner.client().heartbeat("clicks", Times.wallClock());
+  }
+
+  private static Response score(String model) {
+    Body body = Body.json(Map.of("entity", 1, "entities", Map.of("merchant", 2)));
+    return owner
+        .client()
+        .send(
+            Request.lookup("/v1/models/" + model + "/score", EntityKey.of(1), body)
+                .withTimeout(Duration.ofMinutes(1)));
+  }
+
+  private static JsonNode awaitGateRunOn(int requests) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(500))
+        .until(
+            () ->
+                owner
+                    .client()
+                    .post("/v1/models/gated/versions/2/gate-runs", Map.of())
+                    .at("/results/0"),
+            result ->
+                result.at("/metrics/requests").asInt(0) + result.at("/metrics/left_out").asInt(0)
+                    >= requests);
+  }
+}
