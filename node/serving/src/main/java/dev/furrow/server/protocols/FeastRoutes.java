@@ -91,9 +91,10 @@ public final class FeastRoutes implements RouteGroup {
     request.actor().require(lookup.featureService() == null ? Role.READER : Role.SCORER);
     Map<String, List<JsonNode>> given = required(lookup.entities(), "entities");
     List<ObjectNode> rows = ColumnBodies.toRows(given, Columns.MAX_LOOKUPS);
-    return lookup.featureService() == null
+    String model = lookup.featureService();
+    return model == null
         ? read(request.actor(), features, lookup.fullFeatureNames(), given.keySet(), rows)
-        : () -> score(lookup.featureService(), request.actor(), given.keySet(), rows);
+        : () -> score(model, request.actor(), given.keySet(), rows);
   }
 
   /** It refuses the lag that a model would by default. */
