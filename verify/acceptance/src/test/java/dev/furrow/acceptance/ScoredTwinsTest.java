@@ -33,7 +33,10 @@ class ScoredTwinsTest {
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(1);
 
   private static final ZoneId LONDON = ZoneId.of("Europe/London");
+
+  @SuppressWarnings("TimeInStaticInitializer") // The class has a JVM of its own.
   private static final long TODAY = LocalDate.now(LONDON).toEpochDay();
+
   private static final long FIRST_DAY = TODAY - 500;
 
   private final Owner owner = Owner.of(CLUSTER);
