@@ -307,7 +307,7 @@ components:
               defined_at: {$ref: '#/components/schemas/Time'}
               published_at: {$ref: '#/components/schemas/TimeOrNull'}
               last_field: {type: integer}
-              days: {type: string, description: The zone whose calendar days it counts.}
+              days: {type: string, description: "The zone whose calendar days it counts, and after a space its rules, encoded."}
               over_loads: {type: boolean, description: "Its window leaves out a load's end, as the load does."}
               uses: {type: array, items: {$ref: '#/components/schemas/FeatureRef'}}
           description: One for each feature, in order.

@@ -7,23 +7,53 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A zone's calendar. A span of whole days goes by what its clocks show, and any other by the time
  * that passes. No result moves back as its argument moves on, which folds rely on.
+ *
+ * <p>It is stored with its rules, since those of Java differ between nodes and versions.
  */
-public record LocalDays(ZoneId zone) {
-  public static final LocalDays UTC = new LocalDays(ZoneOffset.UTC);
+public final class LocalDays {
+  /** One instance for each text, so that identity is equality. */
+  private static final Map<String, LocalDays> BY_TEXT = new ConcurrentHashMap<>();
 
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  public static LocalDays of(String zone) {
-    return new LocalDays(ZoneId.of(zone).normalized());
+  public static final LocalDays UTC = of("Z");
+
+  private final String text;
+  private final ZoneRules rules;
+  private final @Nullable ZoneOffset fixed;
+
+  private LocalDays(String text) {
+    this.text = text;
+    rules = ZoneRulesText.parse(text.substring(text.indexOf(' ') + 1));
+    fixed = rules.isFixedOffset() ? rules.getOffset(Instant.EPOCH) : null;
   }
 
+  /** As this process's Java knows the zone. */
+  public static LocalDays of(String zone) {
+    ZoneId id = ZoneId.of(zone).normalized();
+    return parse(id.getId() + " " + ZoneRulesText.format(id.getRules()));
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static LocalDays parse(String text) {
+    return BY_TEXT.computeIfAbsent(text, LocalDays::new);
+  }
+
+  /** The zone's name, a space, and its rules. */
   @JsonValue
-  public String name() {
-    return zone.getId();
+  public String text() {
+    return text;
+  }
+
+  @Override
+  public String toString() {
+    return text.substring(0, text.indexOf(' '));
   }
 
   public static boolean areWhole(long span) {
@@ -55,11 +85,11 @@ public record LocalDays(ZoneId zone) {
 
   /** The latest that the clocks have shown by a time, as if it were in UTC. */
   public long shownAt(long time) {
-    if (zone instanceof ZoneOffset fixed) {
+    if (fixed != null) {
       return time + micros(fixed);
     }
     Instant instant = Instant.ofEpochSecond(Math.floorDiv(time, Times.SECOND));
-    long shown = time + micros(zone.getRules().getOffset(instant));
+    long shown = time + micros(rules.getOffset(instant));
     ZoneOffsetTransition back = changeAround(shown);
     return back != null && time >= instantOf(back)
         ? instantOf(back) + micros(back.getOffsetBefore()) - 1
@@ -68,7 +98,7 @@ public record LocalDays(ZoneId zone) {
 
   /** When the clocks first showed this, or skipped it. */
   public long whenShown(long shown) {
-    if (zone instanceof ZoneOffset fixed) {
+    if (fixed != null) {
       return shown - micros(fixed);
     }
     ZoneOffsetTransition skip = changeAround(shown - 1);
@@ -80,11 +110,11 @@ public record LocalDays(ZoneId zone) {
               && midnight + Times.DAY > instantOf(skip) + micros(skip.getOffsetAfter());
       return instantOf(skip) + (skipsMidnight && shown > midnight ? 1 : 0);
     }
-    return shown - micros(zone.getRules().getOffset(dateTime(shown)));
+    return shown - micros(rules.getOffset(dateTime(shown)));
   }
 
   private @Nullable ZoneOffsetTransition changeAround(long shown) {
-    return zone.getRules().getTransition(dateTime(shown));
+    return rules.getTransition(dateTime(shown));
   }
 
   /** To the second. */

@@ -82,7 +82,7 @@ public final class SummaryLayout {
         .int64(days == null ? window.hop() : ~window.hop())
         .int64(window.origin());
     if (days != null) {
-      out.string(days.name());
+      out.string(days.text());
     }
   }
 
@@ -91,7 +91,7 @@ public final class SummaryLayout {
     long hop = in.int64();
     long origin = in.int64();
     return hop < 0
-        ? new Window(length, ~hop, origin, LocalDays.of(in.string()), false)
+        ? new Window(length, ~hop, origin, LocalDays.parse(in.string()), false)
         : new Window(length, hop, origin, null, false);
   }
 
