@@ -8,6 +8,9 @@ import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
+import dev.furrow.client.Score;
+import dev.furrow.client.ScoreRequest;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.time.Duration;
@@ -116,6 +119,30 @@ class EarlierTimesTest {
     load.stage(available(70, 69));
     assertThatThrownBy(() -> load.stage(available(80, 77)))
         .hasMessageContainingAll("available_at", "end of the row's load", "--available-after");
+  }
+
+  @Test
+  void anExplanationEndsWhereItsWindowDoes() {
+    owner.apply(
+        """
+        sources: [{name: hourly, id: id, team: cards, entity: borrower, time: at, feed: batch, time_zone: UTC}]
+        views: [{name: days, version: 1, team: cards, source: hourly, features: {n: {agg: count, window: 7d, hop: 1d}}}]
+        """);
+    long midnight = (START / Times.DAY - 1) * Times.DAY;
+    TimeRange range = new TimeRange(midnight - 30 * Times.DAY, midnight + 6 * Times.HOUR);
+    Load load = client.begin(LoadRequest.load("hourly", range));
+    for (long time : List.of(midnight - Times.HOUR, midnight + Times.HOUR)) {
+      load.stage(Body.json(List.of(Map.of("borrower", 1, "id", 1, "at", Times.format(time)))));
+    }
+    load.publish();
+    owner.promote(
+        "week", "features: ['days@v1:n']\nmodel: {kind: linear, weights: [1], missing: 0}\n");
+
+    Score score = client.score(ScoreRequest.of("week", EntityKey.of(1)));
+
+    assertThat(score.score()).isEqualTo(1.0);
+    assertThat(CLUSTER.cli().json("explain", score.decisionId()).at("/rows/0/seen_count").asInt())
+        .isEqualTo(1);
   }
 
   private static Body available(int dated, int availableAt) {

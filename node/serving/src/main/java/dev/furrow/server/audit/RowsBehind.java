@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Extent;
+import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FeatureRef;
@@ -113,7 +114,10 @@ record RowsBehind(
     long time = order.eventTime();
     int limit = order.limit();
     boolean stored = table.kind() != Table.Kind.SOURCE;
-    TimeRange span = new TimeRange(firstInstant(catalog, order, table), time + 1);
+    TimeRange windows = spanAt(then, catalog, order, table);
+    // A later load moves the end of a batch source's windows.
+    long end = Math.max(windows.to(), spanAt(now, catalog, order, table).to());
+    TimeRange span = new TimeRange(windows.from(), end);
     catalog.requireRetained(table.id(), stored ? time : span.from());
     // An explanation has two lists for each table.
     long maxBytes = History.MAX_BYTES / 2 / Math.max(4, order.tables());
@@ -132,8 +136,9 @@ record RowsBehind(
           span,
           served,
           row -> {
-            countedThen.set(next.getAndIncrement(), counts(row));
-            if (counts(row)) {
+            boolean counted = counts(row) && windows.contains(row.eventTime());
+            countedThen.set(next.getAndIncrement(), counted);
+            if (counted) {
               seen.add(row);
             }
             return true;
@@ -177,16 +182,19 @@ record RowsBehind(
     return other != null && Key.of(row).equals(Key.of(other));
   }
 
-  private static long firstInstant(Catalog catalog, Order order, Table table) {
-    Extent extent = catalog.history(table.id()).at(order.then());
-    return catalog.pinned(order.refs()).stream()
-        .filter(feature -> feature.view().tableId() == table.id())
-        .mapToLong(
-            feature ->
-                feature.aggregate() != null
-                    ? extent.needs(feature, order.eventTime(), order.then()).first()
-                    : Times.BEGINNING)
-        .min()
-        .orElse(Times.BEGINNING);
+  /** The event times that the order's features read of a table, as it stood at an instant. */
+  private static TimeRange spanAt(long asOf, Catalog catalog, Order order, Table table) {
+    if (table.kind() != Table.Kind.SOURCE) {
+      return new TimeRange(Times.BEGINNING, order.eventTime() + 1);
+    }
+    Extent extent = catalog.history(table.id()).at(asOf);
+    List<Needed> windows =
+        catalog.pinned(order.refs()).stream()
+            .filter(feature -> feature.view().tableId() == table.id())
+            .map(feature -> extent.needs(feature, order.eventTime(), asOf))
+            .toList();
+    return new TimeRange(
+        windows.stream().mapToLong(Needed::first).min().orElse(Times.BEGINNING),
+        windows.stream().mapToLong(Needed::end).max().orElse(order.eventTime()) + 1);
   }
 }
