@@ -33,16 +33,28 @@ public final class Feeds {
    *     partition than the entity's.
    * @param stream the stream that is furthest behind, from release 0.5.0 on; or else empty
    * @param streamMicros by how much
+   * @param otherPartition the part of {@code late} that is another partition's lag
    */
   public record Lag(
-      String table, long micros, boolean clocksLeapt, long late, String stream, long streamMicros) {
+      String table,
+      long micros,
+      boolean clocksLeapt,
+      long late,
+      String stream,
+      long streamMicros,
+      long otherPartition) {
     public static final Lag NONE = new Lag("", 0, false, 0);
 
     private static final int CLOCKS_LEAPT = 1;
     private static final int HAS_STREAM = 2;
+    private static final int HAS_OTHER_PARTITION = 4;
 
     private Lag(String table, long micros, boolean clocksLeapt, long late) {
-      this(table, micros, clocksLeapt, late, "", 0);
+      this(table, micros, clocksLeapt, late, "", 0, 0);
+    }
+
+    private static Lag ofOtherPartition(long lag) {
+      return new Lag("", 0, false, lag, "", 0, lag);
     }
 
     public String describe() {
@@ -56,7 +68,10 @@ public final class Feeds {
 
     /** That of the feeds of both. */
     public Lag worse(Lag other) {
-      if (other.micros <= micros && other.late <= late && other.streamMicros <= streamMicros) {
+      if (other.micros <= micros
+          && other.late <= late
+          && other.streamMicros <= streamMicros
+          && other.otherPartition <= otherPartition) {
         return this;
       }
       Lag worst = other.micros > micros ? other : this;
@@ -67,7 +82,8 @@ public final class Feeds {
           worst.clocksLeapt,
           Math.max(late, other.late),
           slowest.stream,
-          slowest.streamMicros);
+          slowest.streamMicros,
+          Math.max(otherPartition, other.otherPartition));
     }
 
     /** How far the same feeds are behind an earlier event time. */
@@ -81,12 +97,18 @@ public final class Feeds {
      * has yet to deliver may be late rows, corrections and deletions of any time.
      */
     public Lag ago(long ago) {
-      return new Lag(stream, streamMicros, false, 0).worse(less(ago));
+      return new Lag(stream, streamMicros, false, otherPartition).worse(less(ago));
     }
 
     public void writeTo(Bytes.Writer out) {
-      int flags = (clocksLeapt ? CLOCKS_LEAPT : 0) | (streamMicros > 0 ? HAS_STREAM : 0);
+      int flags =
+          (clocksLeapt ? CLOCKS_LEAPT : 0)
+              | (streamMicros > 0 ? HAS_STREAM : 0)
+              | (otherPartition > 0 ? HAS_OTHER_PARTITION : 0);
       out.string(table).varint(micros).int8(flags).varint(late);
+      if (otherPartition > 0) {
+        out.varint(otherPartition);
+      }
       if (streamMicros > 0) {
         out.string(stream).varint(streamMicros);
       }
@@ -98,9 +120,10 @@ public final class Feeds {
       int flags = in.int8();
       long late = in.varint();
       boolean clocksLeapt = (flags & CLOCKS_LEAPT) != 0;
+      long otherPartition = (flags & HAS_OTHER_PARTITION) == 0 ? 0 : in.varint();
       return (flags & HAS_STREAM) == 0
-          ? new Lag(table, micros, clocksLeapt, late)
-          : new Lag(table, micros, clocksLeapt, late, in.string(), in.varint());
+          ? new Lag(table, micros, clocksLeapt, late, "", 0, otherPartition)
+          : new Lag(table, micros, clocksLeapt, late, in.string(), in.varint(), otherPartition);
     }
   }
 
@@ -237,7 +260,7 @@ public final class Feeds {
               || !history.simulated(time, snapshot).loaded().contains(time))) {
         worst =
             worst.worse(
-                new Lag(history.table().name(), down, false, 0, history.table().name(), down));
+                new Lag(history.table().name(), down, false, 0, history.table().name(), down, 0));
       }
       if (evaluator.tookSimulated(tableIds[feed])) {
         Extent simulated = history.simulated(time, snapshot);
@@ -260,7 +283,7 @@ public final class Feeds {
     }
     long least = Watermarks.of(catalog, table.id(), store, asOf);
     long lag = catalog.cluster().clock().realLag(extent.lag(least, asOf), asOf);
-    return least < own && lag > CatalogFreshness.STRICT_LAG ? new Lag("", 0, false, lag) : Lag.NONE;
+    return least < own && lag > CatalogFreshness.STRICT_LAG ? Lag.ofOtherPartition(lag) : Lag.NONE;
   }
 
   private static Lag ofClocks(Catalog catalog, long asOf) {
@@ -307,7 +330,7 @@ public final class Feeds {
       return Lag.NONE;
     }
     return streams && catalog.cluster().follows(Level.V0_5, knownAt)
-        ? new Lag(table.name(), lag, false, late, table.name(), lag)
+        ? new Lag(table.name(), lag, false, late, table.name(), lag, 0)
         : new Lag(table.name(), lag, false, late);
   }
 

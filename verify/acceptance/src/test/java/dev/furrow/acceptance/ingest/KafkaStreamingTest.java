@@ -316,6 +316,14 @@ class KafkaStreamingTest {
                   assertThat(accounts.score("tolerant", IN_PARTITION_0).degraded())
                       .as("a misplaced record waits")
                       .isTrue());
+      List<String> earlier = List.of(accounts.name + "_totals@v1:total ago 30m");
+      assertThat(
+              accounts
+                  .client
+                  .post("/v1/read", Map.of("entity", IN_PARTITION_0, "features", earlier))
+                  .has("degraded"))
+          .as("it is dated before that time too")
+          .isTrue();
     }
   }
 
