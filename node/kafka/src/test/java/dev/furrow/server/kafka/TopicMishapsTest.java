@@ -328,6 +328,18 @@ class TopicMishapsTest {
   }
 
   @Test
+  @KnownBug(failsWith = "sum of misspelt rows")
+  void misspeltRowsStayMarkedOnceTheirProducerIsMended() {
+    defineSource("optional: [amount],");
+    topic.send("1", row(1, DAY_AGO, 9000).replace("amount", "amuont"), node.now());
+    catchUp();
+    node.pass(Times.SECOND);
+    send(2, DAY_AGO, 1);
+    catchUp();
+    assertThat(amount(1, node.now())).as("sum of misspelt rows").isEqualTo("marked");
+  }
+
+  @Test
   void anOptionalFieldThatNoRecordNamesIsNoPlainZero() {
     defineSource("optional: [amount],");
     topic.send("2", row(2, DAY_AGO, 0).replace(",\"amount\":0", ""), node.now());
