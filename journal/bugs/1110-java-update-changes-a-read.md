@@ -15,4 +15,4 @@
 
 **Test.** `LocalDaysTest.storedDaysOutlastAnUpdateOfJavasRules`.
 
-**Cost.** Up to about 3 KB of text for each feature with a zone, which memory shares and images deflate. A feature follows a later law only in a new version, and nothing announces that one is due.
+**Cost.** Each feature with a zone repeats its rules in JSON. Memory shares them and logs deflate them, but `/v1/catalog` was 9 MB with 5,000 features in London. A feature follows a later law only in a new version, and nothing announces that one is due.
