@@ -21,7 +21,10 @@ final class SpareCarriers {
       ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
   private final int usual = scheduler.getParallelism();
   private volatile boolean hadATurn = true;
+
+  @SuppressWarnings("UnnecessaryLambda") // Linked at the start, while classes can still be loaded.
   private final Runnable probe = () -> hadATurn = true;
+
   private int spares;
 
   private SpareCarriers() {}
