@@ -14,4 +14,4 @@
 
 **Cost.** Within five minutes of an interruption, a stale refusal looks up two past watermarks, or up to 256 if its feed has long been behind.
 
-**Left.** Interruptions are not stored, so a node that has restarted since can't excuse a candidate for an earlier one. That can fail a gate, and never passes one. It would take a record of outages in the registry.
+**Left.** Interruptions are not stored, so a node that has restarted since can't excuse a candidate for an earlier one. That can fail a gate, and never passes one. It would take a record of outages in the registry (`OutageLagTest.thatOutlastsARestart`).

@@ -93,8 +93,7 @@ final class AccessRules {
   private static void requireHolder(Deliberation deliberation, Command.CreateToken command) {
     if (command.holder() instanceof String holder) {
       if (!deliberation.since(Level.V0_5)) {
-        throw FurrowException.refused(
-            "a holder can't be set during an upgrade; run `furrow upgrade finish` first");
+        throw FurrowException.refused(Token.HOLDER_AWAITS_UPGRADE);
       }
       Deliberation.requireAtMost(LONGEST_HOLDER, holder, "a holder");
       if (!holder.contains(Identity.PREFIX)) {

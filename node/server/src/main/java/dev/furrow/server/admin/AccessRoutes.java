@@ -6,6 +6,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.Token;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import dev.furrow.core.Micros;
 import dev.furrow.net.LocalNode;
@@ -84,6 +85,11 @@ public final class AccessRoutes implements RouteGroup {
   private Issued create(Request request) {
     NewToken body = request.json(NewToken.class);
     String name = required(body.name(), "name");
+    // A leader of release 0.4.0 would make the token without it.
+    if (body.holder() != null
+        && !timeline.currentCatalog().cluster().level().isAtLeast(Level.V0_5)) {
+      throw FurrowException.refused(Token.HOLDER_AWAITS_UPGRADE);
+    }
     // A retry on any node must come to the same secret, or it would return one that was not kept.
     String attempt =
         Objects.requireNonNullElse(request.idempotencyKey(), UUID.randomUUID().toString());

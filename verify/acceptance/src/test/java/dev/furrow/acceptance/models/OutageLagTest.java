@@ -11,15 +11,20 @@ import dev.furrow.client.Request;
 import dev.furrow.client.Response;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
 
 /** The lag that an outage leaves counts against no version. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OutageLagTest {
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofNodes(1);
 
@@ -45,13 +50,10 @@ class OutageLagTest {
     awaitGateRunOn(1);
 
     beat();
-    CLUSTER.nodes().kill(CLUSTER.nodes().nodes().getFirst().name());
-    CLUSTER.nodes().startMissing();
+    restart();
     await().atMost(Duration.ofMinutes(1)).until(() -> score("gradual").text().contains(EXCUSE));
     long pastTheOutage = Times.wallClock() + Times.SECOND;
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> Times.wallClock() > pastTheOutage + 7 * Times.SECOND);
+    awaitClock(pastTheOutage + 7 * Times.SECOND);
     owner.client().heartbeat("clicks", pastTheOutage);
   }
 
@@ -78,6 +80,30 @@ class OutageLagTest {
 
     assertThat(result.get("evidence").asString()).contains("0 of 1 recent requests failed");
     assertThat(result.get("passed").asBoolean()).isTrue();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  @KnownBug(failsWith = "the gate after a second restart")
+  void thatOutlastsARestart() {
+    aCandidateIsExcusedThoughTheHolderAnswered();
+    restart();
+    await().atMost(Duration.ofMinutes(1)).until(() -> score("several").text().contains(EXCUSE));
+
+    assertThat(awaitGateRunOn(2).get("passed").asBoolean())
+        .as("the gate after a second restart")
+        .isTrue();
+  }
+
+  private static void restart() {
+    CLUSTER.nodes().kill(CLUSTER.nodes().nodes().getFirst().name());
+    // So that no earlier request can pass for one at the outage's end.
+    awaitClock(Times.wallClock() + 3 * Times.SECOND);
+    CLUSTER.nodes().startMissing();
+  }
+
+  private static void awaitClock(long time) {
+    await().atMost(Duration.ofMinutes(1)).until(() -> Times.wallClock() > time);
   }
 
   private static void define(String source, String entity, String watermark) {
