@@ -116,6 +116,9 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |
 | | [flaky-bench-on-two-cores](flaky-bench-on-two-cores.md), [flaky-training-equals-serving](flaky-training-equals-serving.md), [flaky-lost-nodes](flaky-lost-nodes.md), [short-mix-on-two-cores](short-mix-on-two-cores.md) | The tests that failed on two cores |
 | | [large-cluster](large-cluster.md) | Three hundred nodes |
+| | [planted-bugs](planted-bugs.md) | Bugs that were planted for the checker |
+| | [twins](twins.md), [every-way-in](every-way-in.md) | Long runs of the tests of values |
+| | [bounds-audit](bounds-audit.md) | Routes, decoders and jobs on a small heap |
 | | [review](review.md) | A second reading of the speed work |
 
 ## Bugs
@@ -354,6 +357,7 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [709](bugs/709-purge-changes-marks.md) | A purge changed marks |
 | [710](bugs/710-one-call-several-instants.md) | One Feast or inference call showed a load for only some of its entities |
 | [711](bugs/711-gaps-in-continuous-backup.md) | Stops, outages and restores left time out of the archive |
+| [712](bugs/712-last-disk-drops-its-rows.md) | A recovery dropped rows that the last disk had, or stopped at them |
 | [713](bugs/713-writes-behind-a-stalled-body.md) | A write that the network held up undid a correction |
 | [714](bugs/714-edges-of-http.md) | A 200 for what was not done, and a refusal that never arrived |
 | [720](bugs/720-grown-topic.md) | A topic that gained a partition undid changes |
@@ -364,14 +368,14 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [725](bugs/725-view-deletes-wrong-rows.md) | A view's deletion took too much or too little |
 | [726](bugs/726-java-client-reorders-changes.md) | The Java client reordered two changes of one row |
 | [727](bugs/727-schema-registry.md) | Built-in Protobuf types, rules and contexts were ignored |
-| [728](bugs/728-misplaced-record-unread.md) | A score passes as fresh while a misplaced record waits |
-| [729](bugs/729-misspelt-optional-field.md) | A misspelt optional field sums as a plain 0 |
+| [728](bugs/728-misplaced-record-unread.md) | A score passed as fresh while a misplaced record waited |
+| [729](bugs/729-misspelt-optional-field.md) | A misspelt optional field summed as a plain 0 |
 | [730](bugs/730-training-shifts-batch-windows.md) | Training's windows over a batch source differed from serving's |
 | [731](bugs/731-rows-dated-ahead-outrun-gaps.md) | A lost row that was dated ahead lay outside its gap |
 | [732](bugs/732-london-week-has-six-days.md) | A week in London had six or eight days |
-| [733](bugs/733-training-ignores-outages.md) | A training row is not stale although the cluster was down |
+| [733](bugs/733-training-ignores-outages.md) | A training row was not stale although the cluster was down |
 | [734](bugs/734-ago-hides-a-dead-feed.md) | `ago` hid a dead feed |
-| [735](bugs/735-stopped-clocks-and-processors.md) | Answers can be stale after both clocks stop, and ONNX's scores may differ between processors |
+| [735](bugs/735-stopped-clocks-and-processors.md) | Answers can be stale after both clocks stop, and ONNX's scores differ between processors |
 | [740](bugs/740-float32-frame.md) | A model that was fitted on 32-bit floats got other scores |
 | [741](bugs/741-null-category.md) | A one-hot encoder's null category was never set |
 | [742](bugs/742-rounded-key.md) | A rounded key read its neighbour |
@@ -397,7 +401,7 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [772](bugs/772-restore-revives-what-was-withdrawn.md) | Restores and recoveries brought back what was withdrawn |
 | [773](bugs/773-purged-key-stays-in-files.md) | An erasure showed `purged` while files had the key |
 | [774](bugs/774-cut-off-node-answers-for-five-minutes.md) | A node that was cut off answered for an erased key or a revoked token |
-| [775](bugs/775-addresses-and-names.md) | Nodes call any address that a writer names, and rules mistake who is who |
+| [775](bugs/775-addresses-and-names.md) | Nodes called any address that a writer named, and rules mistook who was who |
 | [775](bugs/775-identity-folder-gives-tokens.md) | A stolen identity folder gave tokens that were made later |
 | [776](bugs/776-retention-keeps-withdrawn-rows.md) | A view's retention kept retracted and replaced rows |
 | [777](bugs/777-disclosures-wrong-or-lost.md) | A disclosure named the wrong entity, and a crash lost the last ones |
@@ -412,8 +416,9 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [786](bugs/786-overload-answers-nothing.md) | Overload can end in no answers |
 | [787](bugs/787-reads-delay-changes-on-shared-cores.md) | A flood of reads delayed a rollback and a write, on shared cores |
 | [788](bugs/788-nightly-waits-for-later-purges.md) | `nightly` waited for every later purge |
-| [789](bugs/789-upgrade-marks-sound-events.md) | The upgrade from 0.3.0 marks right values |
+| [789](bugs/789-upgrade-marks-sound-events.md) | The upgrade from 0.3.0 marked right values |
 | [790](bugs/790-pauses-and-stalls.md) | Four ways in which a minority's trouble stops more than it should |
+| [790](bugs/790-second-restart.md) | With one member of three down, a second's restart kept the registry down |
 | [791](bugs/791-slow-healing-under-overload.md) | A cluster had not healed a minute after an empty or old disk |
 | [792](bugs/792-slow-name-lookup.md) | A slow name lookup held the Java client past its limit |
 | [793](bugs/793-folder-objects-stop-restores.md) | A bucket's folder objects stopped a restore |
@@ -425,11 +430,12 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [802](bugs/802-namesakes-in-history-and-console.md) | History and the console mixed entity types up |
 | [803](bugs/803-console-hides-trouble.md) | The console hid trouble |
 | [804](bugs/804-splits-inflate-hidden-rows.md) | After splits with restarts, copies counted too many hidden rows |
-| [805](bugs/805-runs-and-retries.md) | A copy that missed loads keeps runs of its own, and a retry across an upgrade is refused |
+| [805](bugs/805-runs-and-retries.md) | A copy that missed loads kept runs of its own, and a retry across an upgrade is refused |
 | [805](bugs/805-two-uploads-leave-two-objects.md) | Two nodes that uploaded a file at once left two objects |
 | [806](bugs/806-unchanged-file-changes-view.md) | After the upgrade from 0.3.0, an unchanged file reported a change |
 | [807](bugs/807-manifest-and-example.md) | The Kubernetes manifest and an example went against the manual |
 | [807](bugs/807-verify-refuses-saved-files.md) | `--verify` refused files that `load` takes |
+| [808](bugs/808-manual-contradicts-itself.md) | The manual contradicted itself, and had dropped seven promises |
 | [811](bugs/811-loosened-tests.md) | Tests that had been loosened |
 | [813](bugs/813-failovers-on-two-cores.md) | Failovers on two cores take over 3 s |
 | [814](bugs/814-archive-run-restores-nothing.md) | `furrow faults --archive` could pass without restoring anything |
@@ -440,16 +446,16 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [904](bugs/904-repair-waits-for-old-archive.md) | After a restore, repairs waited for the old archive |
 | [905](bugs/905-slow-archive-stops-backups.md) | A slow archive stopped the backups for good |
 | [906](bugs/906-full-archive-stops-restores.md) | Nothing could be restored from a full archive |
-| [910](bugs/910-plain-source-in-a-grown-topic.md) | A plain source's correction loses in a grown topic |
+| [910](bugs/910-plain-source-in-a-grown-topic.md) | A plain source's correction lost in a grown topic |
 | [911](bugs/911-tombstone-of-a-rejected-deletion.md) | A restart made a second reject of a deletion's tombstone |
 | [912](bugs/912-transactions-hide-compaction.md) | Transactions hid records that compaction took |
 | [913](bugs/913-broker-put-back.md) | A broker that was put back from a snapshot had records skipped |
 | [914](bugs/914-rejects-filed-again.md) | Bad records were filed again without end |
-| [920](bugs/920-training-does-not-know-when-loads-came.md) | Training on imports does not know that loads come once a day |
-| [921](bugs/921-change-dated-before-an-erasure.md) | A change that dates an event before an erasure leaves it at its old time |
+| [920](bugs/920-training-does-not-know-when-loads-came.md) | Training on imports did not know that loads come once a day |
+| [921](bugs/921-change-dated-before-an-erasure.md) | A change that dated an event before an erasure left it at its old time |
 | [930](bugs/930-push-ignores-time-format.md) | A push refused times in the table's own format |
 | [931](bugs/931-feast-created-and-large-doubles.md) | Feast's `created` was taken for a column, and a large double for an integer |
-| [932](bugs/932-feast-on-demand-drops-mark.md) | Open: an on-demand view in Feast drops `is_degraded` |
+| [932](bugs/932-feast-on-demand-drops-mark.md) | An on-demand view in Feast dropped `is_degraded` |
 | [933](bugs/933-ingest-stores-most-of-a-refused-file.md) | `furrow ingest` stored most of a file that it refused |
 | [934](bugs/934-python-post-undoes-correction.md) | Python's `post` sent rows with no deadline |
 | [935](bugs/935-interrupted-ingest.md) | Rows of an interrupted `furrow ingest` undid a later correction |
@@ -458,14 +464,15 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [941](bugs/941-retried-discard-takes-later-rejects.md) | A late attempt at a discard destroyed later rejects |
 | [950](bugs/950-failover-repeats-accepted-write.md) | A plain failover stored an accepted write again |
 | [951](bugs/951-refused-rows-move-the-watermark.md) | Rows that were refused moved the watermark |
-| [952](bugs/952-client-retry-undoes-correction.md) | A client's own retry undoes another client's correction |
+| [952](bugs/952-client-retry-undoes-correction.md) | A client's own retry undid another client's correction |
 | [953](bugs/953-decisions-lost-with-a-disk.md) | Decisions that go with a node's disk leave no `unclean_stop` |
+| [960](bugs/960-store-that-missed-a-purge-spreads.md) | A store that had missed a purge could be lent or backed up |
 | [970](bugs/970-threads-inherit-low-priority.md) | Flushes and shared pools took the low priority of batch work |
 | [971](bugs/971-client-wastes-deadlines.md) | The Java client sent writes that were bound to expire |
 | [980](bugs/980-changes-dropped-after-broker-restore.md) | Changes were dropped after a broker was put back |
 | [981](bugs/981-redelivered-row-is-marked.md) | A row that came twice was marked for good |
 | [982](bugs/982-busy-entity-stalls-its-shard.md) | One busy entity of a view stalled its shard |
-| [983](bugs/983-backlog-undoes-posted-view-row.md) | A backlog undoes a row that was posted to a view |
+| [983](bugs/983-backlog-undoes-posted-view-row.md) | A backlog undid a row that was posted to a view |
 | [985](bugs/985-scrub-ends-its-node.md) | A scrub of a sound folder ended its node |
 | [986](bugs/986-recovery-hides-erasure-from-restore.md) | A recovery hid an erasure from later restores |
 | [987](bugs/987-scrub-skips-replaced-runs.md) | A scrub did not read archived runs that only older instants need |
@@ -475,8 +482,56 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [993](bugs/993-event-a-century-early.md) | A declared century put events a hundred years back |
 | [994](bugs/994-outage-rolls-back-a-sound-version.md) | An outage of the cluster rolled back a sound version |
 | [995](bugs/995-retried-move-refused-in-an-upgrade.md) | During an upgrade, the retry of a move that had gone through got 409 |
-| [996](bugs/996-abandoned-gate-run-lands-later.md) | A gate's run that its client has given up on can be recorded later |
+| [996](bugs/996-abandoned-gate-run-lands-later.md) | A gate's run that its client had given up on was recorded later |
 | [997](bugs/997-second-purge-forgets-a-revert.md) | A second purge turned a 410 into a plain `missing` |
 | [998](bugs/998-withdrawn-rows-refuse-live-scores.md) | A row that a reload had dropped stopped live scores |
-| [999](bugs/1010-advised-week-has-eight-days.md) | The advised week has eight days for half of each day |
 | [999](bugs/999-closed-gap-outlives-its-load.md) | A gap that was closed under a load did not come back |
+| [1000](bugs/1000-truncate.md) | Rows counted on after a TRUNCATE |
+| [1001](bugs/1001-buried-row-from-before-the-upgrade.md) | A view served an older row in place of one from before the upgrade |
+| [1002](bugs/1002-untimed-return.md) | A deleted row came back in a grown topic without timestamps |
+| [1003](bugs/1003-posted-row-buried.md) | A posted correction hid that its row was buried |
+| [1004](bugs/1004-timestamp-ahead.md) | A record dated ahead undid a later post |
+| [1010](bugs/1010-advised-week-has-eight-days.md) | The advised week had eight days for half of each day |
+| [1011](bugs/1011-schedule-ends-loads-at-four.md) | A nightly schedule ended its loads at four in the morning |
+| [1012](bugs/1012-skipped-last-hour-of-a-day.md) | A week in Greenland had eight days |
+| [1030](bugs/1030-three-leads-on-restores.md) | Three ways in which a restore was not what it seemed |
+| [1040](bugs/1040-attempts-count-twice.md) | One request counted several times in gates and monitors |
+| [1050](bugs/1050-batched-changes-counted-twice.md) | A change feed's records counted twice in a batch |
+| [1051](bugs/1051-imported-row-outlived-its-deletion.md) | A view's imported row outlived its deletion |
+| [1052](bugs/1052-redated-row-took-its-neighbour.md) | Re-dating a view's row took its neighbour away |
+| [1053](bugs/1053-partition-folder-lost-its-path.md) | A partition folder named by a path was dropped |
+| [1054](bugs/1054-time-unit-ignored-the-tables-zone.md) | `--time-unit` ignored the table's zone |
+| [1055](bugs/1055-unlinked-row-counts-for-good.md) | A row whose entity is set to null counts for good |
+| [1056](bugs/1056-dry-run-without-a-length.md) | A dry run without a length really rolled back |
+| [1057](bugs/1057-second-snapshot-loses-deletions.md) | A second snapshot loses deletions |
+| [1058](bugs/1058-history-gone-for-a-namesake.md) | A borrower's history was gone for a merchant's erasure |
+| [1059](bugs/1059-python-pieces-too-large.md) | Python sent pieces that a node refuses |
+| [1060](bugs/1060-callers-own-created.md) | A caller's own `created` was dropped |
+| [1061](bugs/1061-two-columns-of-predictions.md) | `--verify` took one of two `prediction` columns |
+| [1062](bugs/1062-compacted-deletion-in-a-grown-topic.md) | A view served a row whose deletion a grown topic had compacted away |
+| [1070](bugs/1070-returned-keys-reject-vanishes.md) | A returned key's malformed record vanished |
+| [1071](bugs/1071-erasure-guesses-a-disclosures-type.md) | An erasure left a borrower's disclosures, and took a merchant's |
+| [1072](bugs/1072-erased-row-dated-ahead-comes-back.md) | An erased row that was dated ahead came back |
+| [1073](bugs/1073-purged-misses-an-escaped-key.md) | An erasure showed `purged` while a reject had the key in escapes |
+| [1074](bugs/1074-cut-off-node-silences-its-alert.md) | A node that was cut off silenced `FurrowNodeDown` |
+| [1075](bugs/1075-reverted-patch-leaves-key-known.md) | A key stayed known after the patch with its only, expired row was reverted |
+| [1080](bugs/1080-texts-of-many-parts-kill-nodes.md) | The texts of a request's parts filled every heap |
+| [1081](bugs/1081-feast-lookup-stops-writes.md) | A Feast lookup of nobody stopped writes and rollbacks |
+| [1082](bugs/1082-other-protocols-log-huge-inputs.md) | Other protocols logged inputs 32 times a score's limit |
+| [1083](bugs/1083-newest-rows-of-busy-keys-kill-nodes.md) | Aggregates with `newest` filled the heap for a busy key |
+| [1084](bugs/1084-rejects-calls-take-no-turns.md) | Lists and replays of rejects had no bound together |
+| [1085](bugs/1085-kept-schemas-kill-readers.md) | Large Avro schemas ended each node that read their topic |
+| [1086](bugs/1086-split-past-the-heap.md) | A split could ask for more shards than the heaps hold |
+| [1087](bugs/1087-distributions-share-two-turns.md) | One team's distributions kept every other team from theirs |
+| [1088](bugs/1088-monitors-outgrow-the-catalogs-budget.md) | Monitors' results went round the catalog's budget |
+| [1100](bugs/1100-restarted-node-deadlocks.md) | A node that had just started could hang for good, and the cluster with it |
+| [1101](bugs/1101-failed-recovery-is-skipped.md) | A leader served on though its recovery had not been recorded |
+| [1110](bugs/1110-java-update-changes-a-read.md) | An update of Java changed a committed read |
+| [1111](bugs/1111-explanation-passes-its-window.md) | An explanation listed rows past its window's end |
+| [1112](bugs/1112-ago-hides-another-partition.md) | A feature's ago hid another partition's lag |
+| [1113](bugs/1113-mended-producer-ends-the-mark.md) | A misspelt field's mark ends before its rows are mended |
+| [1114](bugs/1114-mended-source-has-six-days.md) | A week has six midnights once its source is declared batch |
+| [1120](bugs/1120-ready-on-a-full-disk.md) | A node that could store nothing passed `/ready` |
+| [1130](bugs/1130-flapping-node-excuses-a-dead-feed.md) | While one node kept failing, a monitor passed a version that refused everything |
+| [1131](bugs/1131-outage-blames-sound-versions.md) | The lag after an outage still counted against sound versions |
+| [1132](bugs/1132-holder-without-a-username.md) | An author approved her version with a second token |

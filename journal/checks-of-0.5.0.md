@@ -3,7 +3,7 @@
 ## The promise check
 
 A tester (a model) who wrote none of the code recorded 1.01 M calls to `3db9f89a` under faults, with erasures, retention, change feeds, canaries, splits and drains. No row was lost and no value wrong.
-It did not judge wrong clocks, zones, overload, the archive, upgrades, monitors, access or the clients. It has not been run on the fixes.
+It did not judge wrong clocks, zones, overload, the archive, upgrades, monitors, access or the clients.
 
 | Seed | Verdict |
 |---|---|
@@ -16,6 +16,22 @@ It did not judge wrong clocks, zones, overload, the archive, upgrades, monitors,
 | 9107 | Failed by an error in the checker. The record passed once that was corrected. |
 | 9108 | Failed only on 400s that the mix of workloads rightly caused |
 
+Another tester (a model) recorded 655,000 calls to `f8ac3279`, mostly with two clusters on six cores. No judged record had a lost write or an unmarked wrong value. It judged about half of the promises, with no power cuts, failing disks or gray links.
+Its checker was wrong in three places, by this release's rules. A second reader found each change as strict, and 38 planted lies were caught.
+
+| Seed | Verdict |
+|---|---|
+| 7701 | Failed: not healed in 120 s, on saturated cores; and the checker did not know the mark past a gap |
+| 7702 | Failed: the checker did not confirm its restore |
+| 7703 | Failed: the checker's entity 0 lacked `whole_deletions` |
+| 7704 to 7707 | Passed, with zones, access, monitors, a restore, the archive, splits and change feeds |
+| `furrow faults local --archive --seed 51 --faults 9` | Failed: [a deadlock](bugs/1100-restarted-node-deadlocks.md) |
+| `furrow faults local --erasures --seed 36` | No verdict: ended for time at fault 17 of 30 |
+| Two fuzzers of values, 7710 to 7721 and 7730 | Passed |
+
+On a machine overloaded over fivefold, `e3ed8ea3` failed `ShortMixTest` and `RollingUpgradeTest` for pauses and refusals, and the latter also for a `nightly` that took minutes.
+It failed `WideWorkloadTest` because `GapCheck` held a gap's first close against its second opening. That record passed once the check was corrected.
+
 The last check of 0.4.0, on `3d227975`, failed in all three runs. None reported a wrong value.
 
 | Seed | Failure | Likely cause, not proved |
@@ -26,7 +42,7 @@ The last check of 0.4.0, on `3d227975`, failed in all three runs. None reported 
 
 ## Upgrading
 
-0.4.0's own `furrow faults local --nodes 3 --kinds UPGRADE --faults 6 --ease 3 --ballast 0 --seed 9201` passed, with `6f7e7e75` as the next build.
+0.4.0's own `furrow faults local --nodes 3 --kinds UPGRADE --faults 6 --ease 3 --ballast 0 --seed 9201` passed, with `6f7e7e75` as the next build, and seed 9202 with `f8ac3279`.
 
 ## What the fixes cost
 

@@ -11,6 +11,6 @@ The time-outs that followed fit a second cause: each forward that took 50 ms wen
 
 **Fix.** A score that this node's copy is too stale for is always forwarded, unless the shard's other copies were found stale in the last second. Races between copies have a budget.
 
-**Tests.** Both of `LaggingCopyTest`. The drain was not run again on twelve machines.
+**Tests.** Both of `LaggingCopyTest`. The drain was run again on one machine, with twelve nodes of one core each, 20,000 borrowers and 1,200 requests a second. Neither 0.4.0 nor the fix missed a score, in three runs each, so that size does not show the bug.
 
 **Cost.** When a node freezes under over 2,000 forwards a second from one other, some of those wait 0.65 s for its ping to fail, where they waited 50 ms. That is by the sums, and was not measured.

@@ -4,7 +4,7 @@
 
 | Case | Cause | Attempt |
 |---|---|---|
-| More events come than the nodes can read, so every score is stale | Those refusals are right. But other nodes evaluate their parts of a score before it is refused, with CPU that the stream needs. | Not repeated. Refusing before the parts are gathered is untried. |
+| More events come than the nodes can read, so every score is stale | Those refusals are right. But other nodes evaluate their parts of a score before it is refused, with CPU that the stream needs. | A score whose own feed is stale now asks for no parts (`SeveralEntitiesTest`). The overload itself was not repeated. |
 | Callers with a fixed pool queue until every answer is late | The node can't see [that queue](../overload.md#bursts). | Repeated once, below. Nothing was answered in time for 15 s, and all was normal 10 s after the burst. The driver and the broker had one core, so the driver may have been the limit. |
 
 ```sh

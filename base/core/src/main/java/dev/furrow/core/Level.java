@@ -24,7 +24,9 @@ public enum Level {
    * Release 0.5.0. A definition says what its topic is, and doubts of order are stored. Gaps mark
    * past their range. A stream's lag counts behind {@code ago}. A move may name the state that it
    * starts from. A recovery from one disk awaits confirmation. A call's entities share an instant.
-   * An HTTP write has an id.
+   * An HTTP write has an id. Every record has a provenance. Features count their source's days, and
+   * an import stands for loads. Outages are recorded. A purge commits its cutoffs. An erasure takes
+   * rows on their way. A recovery takes all that its disk has. Tokens have holders.
    */
   V0_5(5);
 
