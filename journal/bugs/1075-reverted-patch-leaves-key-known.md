@@ -10,6 +10,6 @@
 
 **What stays.** Any other key stays known, as does one whose expired rows are retracted later. Telling that needs each row's identity, which the retention has removed, or a note that grows with every load.
 
-**Test.** `ExpiredEntitiesTest.aKeyIsUnknownAgainOnceThePatchesOfItsExpiredRowsAreReverted`.
+**Test.** `ExpiredEntitiesTest.aKeyIsUnknownAgainOnceThePatchesOfItsExpiredRowsAreReverted`. With seven patches, `howeverManyPatchesThoseWere` is expected to fail.
 
 **Cost.** Up to two more rows in such a note.

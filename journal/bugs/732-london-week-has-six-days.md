@@ -15,4 +15,7 @@ A feature stores its zone when it is defined. So those of earlier releases keep 
 
 **Test.** `LoadedTwinTest` reads weeks through a year in random zones, at awkward hours and with `ago`.
 
+**Open.** Over a batch source with no `time_zone`, `hop: 1d` with `ago` includes the day that has begun, so a week of rows dated at midnight has eight.
+`LoadedTwinTest.andInASourceWithoutAZone` is expected to fail.
+
 **Cost.** Each such window looks up its zone's rules a few times for a read. That was not timed. Sources without a zone pay nothing.

@@ -14,5 +14,6 @@ At first an entity with no later row kept its retracted ones, since a retraction
 A key in the report of a load from before 0.4.0 never shows `purged`, which is true: that takes rewriting the annex and the registry's log, and was not tried. `FurrowErasureNotPurged` alerts on it, as on any erasure that waits for 26 days.
 
 **Tests.** `ExpiredEntitiesTest`, with one case that is expected to fail, and `UnpurgedTwinTest`.
+`ObstaclesTest.aKeyAmongTheExamplesOfAnOldReportIsPurged` is expected to fail too.
 
 **Cost.** A purge looks up each dormant entity's row.

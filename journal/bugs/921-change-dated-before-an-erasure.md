@@ -16,6 +16,7 @@ Each copy looks for a row since the erasure that has those hashes, and stores th
 | Mark every later value of a returned key | Clean input would be marked for ever. |
 
 **Left.** A deletion that finds no row leaves no note. So if an older version of that id is a reject, and is replayed afterwards, it counts.
+`LosslessTwinTest.suchAChangeBeatsAnOlderVersionThatIsReplayedAfterIt` is expected to fail.
 
 **Test.** `LosslessTwinTest`, for sources and views, posted and from a topic.
 

@@ -46,6 +46,10 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.furrow</groupId>
+      <artifactId>furrow-testing</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <resources>

@@ -254,6 +254,23 @@ class ExpiredEntitiesTest {
     assertThat(isKnown()).isFalse();
   }
 
+  @Test
+  @KnownBug(failsWith = "known after seven reverts")
+  void howeverManyPatchesThoseWere() {
+    open(folder);
+    List<Long> patches = new ArrayList<>();
+    for (int day = 0; day < 7; day++) {
+      String row = row(KEY, OLD + day * DAY);
+      patches.add(shard.seal("taps", LoadState.Kind.PATCH, TimeRange.ALL, null, row));
+      shard.publishLoad(patches.getLast());
+    }
+    purge();
+
+    patches.reversed().forEach(patch -> shard.submit(new Command.RevertLoad(patch, null)));
+
+    assertThat(isKnown()).as("known after seven reverts").isFalse();
+  }
+
   /** One has ended a purge, and the other has yet to begin it. */
   @Test
   void copiesAgreeOnAnEntityWhoseExpiredEventsALoadCovers() {

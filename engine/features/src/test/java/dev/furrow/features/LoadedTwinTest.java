@@ -12,6 +12,7 @@ import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -165,6 +166,27 @@ class LoadedTwinTest extends Twins {
         assertWeekEndsWith(day + 1 - ago, ago == 0 ? "" : " ago " + ago + "d", time, asOf);
       }
     }
+  }
+
+  @Test
+  @KnownBug(failsWith = "days in the week before noon")
+  void andInASourceWithoutAZone() {
+    open(0, Level.NEWEST);
+    zone = ZoneId.of("UTC");
+    whole.define(ledger(""));
+    lossy.define(ledger("").replace("time_zone: 'UTC',", ""));
+    for (long day = FIRST; day < START; day += DAY) {
+      add(day);
+    }
+    both(shard -> load(shard, FIRST, START));
+    pass(12 * HOUR);
+
+    String week = "booked@v1:hopping";
+    assertThat(served(lossy, week, 0, now, now)).isEqualTo("7");
+    assertThat(served(whole, week + " ago 2d", 0, now, now)).isEqualTo("7");
+    assertThat(served(lossy, week + " ago 2d", 0, now, now))
+        .as("days in the week before noon")
+        .isEqualTo("7");
   }
 
   /** Each day's amount is its number. */

@@ -21,6 +21,7 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.registry.Command;
+import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -304,6 +305,41 @@ class LosslessTwinTest extends Twins {
     assertThat(write.encode()).asString(ISO_8859_1).contains("forgotten");
     assertThat(logged(write).encode()).asString(ISO_8859_1).doesNotContain("forgotten");
     assertThat(lossy.store.hasStreamedRows(table.id())).isFalse();
+  }
+
+  @Test
+  @KnownBug(failsWith = "sum after the replay")
+  void suchAChangeBeatsAnOlderVersionThatIsReplayedAfterIt() {
+    open(0, Level.NEWEST);
+    maxFuture = HOUR;
+    defineStreams();
+    lossy.erase("borrower", 0);
+    pass(DAY);
+    ShardWrite rejected = change(0, now, /* isInTurn= */ false);
+    pass(MINUTE);
+
+    for (ShardWrite write : List.of(change(1, START - DAY, /* isInTurn= */ true), rejected)) {
+      whole.write(write);
+      lossy.write(logged(write));
+      pass(MINUTE);
+    }
+
+    assertThat(served(whole, "spend@v1:hopping", 0, now, now)).isEqualTo("0");
+    assertThat(served(lossy, "spend@v1:hopping", 0, now, now))
+        .as("sum after the replay")
+        .isIn("0", MARKED);
+  }
+
+  /** A change feed's record of one event, written now. */
+  private ShardWrite change(long offset, long time, boolean isInTurn) {
+    Provenance record =
+        new Provenance(Provenance.Kind.CHANGE, 1, 0, 0, offset, now, 1)
+            .judged(Provenance.Clock.TRUSTED, Provenance.KeyRole.NONE)
+            .inTurn(isInTurn);
+    Row row = new Row(2).entity(EntityKey.of(0)).id(1).time(time).set(0, 9000L).provenance(record);
+    Table table = whole.catalog().table("events");
+    return ShardWrite.streamed(
+        table.id(), RowBatch.builder(table.schema()).add(row).build(), List.of());
   }
 
   private ShardWrite logged(ShardWrite write) {

@@ -257,7 +257,10 @@ final class OneShardNode implements AutoCloseable {
     RowBatch rows =
         new JsonRows(new RowReader(table().schema().withPaths(Map.of())))
             .readAll(json.getBytes(UTF_8));
-    rows = table().kind() == Table.Kind.SOURCE ? rows.asPosted(table().hasFixedEntity()) : rows;
+    if (table().kind() == Table.Kind.SOURCE
+        && (table().hasFixedEntity() || table().kafka() != null)) {
+      rows = rows.asPosted(table().hasFixedEntity());
+    }
     write(ShardWrite.streamed(table().id(), rows, List.of())).join();
   }
 

@@ -1,0 +1,147 @@
+package dev.furrow.server.purge;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
+import dev.furrow.catalog.Purge;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.parse.DefinitionParser;
+import dev.furrow.catalog.parse.SourceFile;
+import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.tables.LoadReport;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Level;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.ShardMap;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.net.ClusterIdentity;
+import dev.furrow.net.LocalNode;
+import dev.furrow.net.NodeAddress;
+import dev.furrow.net.Transport;
+import dev.furrow.registry.Command;
+import dev.furrow.registry.Proposal;
+import dev.furrow.registry.Registry;
+import dev.furrow.registry.Result;
+import dev.furrow.replication.Shards;
+import dev.furrow.server.node.Annex;
+import dev.furrow.server.node.ShardCalls;
+import dev.furrow.server.node.Workers;
+import dev.furrow.server.scheduling.Accounts;
+import dev.furrow.store.Loads;
+import dev.furrow.store.SegmentHook;
+import dev.furrow.store.ShardStore;
+import dev.furrow.store.engine.Storage;
+import dev.furrow.testing.KnownBug;
+import dev.furrow.timeline.Timeline;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An erasure shows {@code purged} only after a purge in which nothing holds it up. */
+class ObstaclesTest {
+  private static final long START = Times.parse("2027-01-01T00:00:00Z");
+
+  private final Registry registry = new Registry();
+  @AutoClose private final Workers workers = new Workers();
+  private Level level = Level.V0_3;
+
+  @Test
+  @KnownBug(failsWith = "the report of a load from before 0.4.0")
+  void aKeyAmongTheExamplesOfAnOldReportIsPurged(@TempDir Path folder) {
+    List<NodeRecord> founders = List.of(new NodeRecord("a", "localhost", 1, "a", false));
+    submit(new Command.CreateCluster("test", 1, 1, founders, "0".repeat(64)));
+    publishALoadThatChanges("4711");
+    for (Level next : List.of(Level.V0_4, Level.V0_5)) {
+      level = next;
+      submit(new Command.ReportLevels(Map.of("a", level.number())));
+      submit(new Command.RaiseLevel(level.number()));
+    }
+
+    try (Storage storage = new Storage(1 << 20, 1, SegmentHook.NONE);
+        ShardStore store = storage.open(folder, Loads.NONE, _ -> {})) {
+      erase(4712);
+      assertThat(survey(store).holds().stream().mapToInt(hold -> hold.erasures().size()).sum())
+          .as("other keys that are held up")
+          .isZero();
+      erase(4711);
+      assertThat(survey(store).holds()).isEmpty();
+    }
+  }
+
+  private void publishALoadThatChanges(String key) {
+    String yaml =
+        "sources: [{name: taps, team: t, entity: borrower, id: i, time: t, feed: batch, fields: {n: long}}]";
+    submit(
+        new Command.Apply(DefinitionParser.parse(List.of(new SourceFile("t.yaml", yaml))), null));
+    TimeRange day = new TimeRange(START - Times.DAY, START);
+    var begin = new Command.BeginLoad("taps", LoadState.Kind.LOAD, day, null, List.of(), null);
+    long id = submit(begin).as(Result.LoadChanged.class).id();
+    submit(new Command.SealLoad(id));
+    var example = new LoadReport.Example(key, day.from(), "1", "2");
+    LoadReport report =
+        LoadReport.EMPTY.withFields(
+            List.of(new LoadReport.FieldDifference("n", 1, List.of(example))));
+    submit(new Command.PublishLoad(id, registry.time(), report, 1, true));
+  }
+
+  private void erase(long key) {
+    submit(
+        Command.Erase.of(registry.catalog().cluster(), "borrower", EntityKey.of(key), "asked", 0));
+  }
+
+  /** As the only node of a cluster would. */
+  private Purge survey(ShardStore store) {
+    submit(new Command.Tick(List.of()));
+    long now = registry.time();
+    store.advance(now);
+    var placement = new ShardPlacement(0, List.of("a"), List.of(), List.of(), List.of());
+    Catalog catalog = registry.catalog().with(List.of(new Change.PutPlacement(placement)));
+    InvocationHandler node =
+        (_, method, _) ->
+            switch (method.getName()) {
+              case "catalog", "currentCatalog" -> catalog;
+              case "shardMap" -> ShardMap.of(1);
+              case "now", "time" -> now;
+              case "barrier" -> completedFuture(now);
+              case "liveNodes" -> Set.of("a");
+              case "local" -> store;
+              case "awaitReadable" -> completedFuture(store);
+              default -> throw new UnsupportedOperationException(method.getName());
+            };
+    Timeline timeline = stub(Timeline.class, node);
+    Shards shards = stub(Shards.class, node);
+    ClusterIdentity identity = ClusterIdentity.generate(List.of(), 1, 1, "", false);
+    ShardCalls calls =
+        new ShardCalls(
+            LocalNode.of(identity, "a", new NodeAddress("127.0.0.1", 1), "127.0.0.1", ""),
+            stub(Transport.class, (_, _, _) -> null),
+            timeline,
+            shards,
+            workers,
+            new Accounts(new SimpleMeterRegistry()));
+    return new Obstacles(timeline, calls, new Annex(timeline, shards, calls, workers))
+        .survey(now, /* areSettled= */ true);
+  }
+
+  private static <T> T stub(Class<T> type, InvocationHandler answers) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, answers));
+  }
+
+  private Result submit(Command command) {
+    long time = Math.max(START, registry.time() + 1);
+    return registry
+        .apply(new Proposal(time, Actor.CLUSTER, null, command, level))
+        .result(Result.class);
+  }
+}
