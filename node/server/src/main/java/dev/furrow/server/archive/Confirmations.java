@@ -22,7 +22,7 @@ public record Confirmations(Timeline timeline, NodeArchive archive) {
           followsRecovery
                   && !reason.startsWith(WAIVER)
                   && archive.findLabelled() instanceof Archive found
-              ? LostWithdrawals.of(catalog, found.objects())
+              ? withdrawnIn(found, catalog, reason)
               : List.of();
       return new Command.ConfirmRestore(reason, withdrawn.isEmpty() ? null : withdrawn);
     } catch (ArchiveException e) {
@@ -30,5 +30,11 @@ public record Confirmations(Timeline timeline, NodeArchive archive) {
           "the archive may have erasures and revocations that the recovery lost, but %s. Try again, or if it is gone for good, start the reason with `%s`"
               .formatted(e.getMessage(), WAIVER));
     }
+  }
+
+  private static List<Change> withdrawnIn(Archive found, Catalog catalog, String reason) {
+    return reason.startsWith(LostWithdrawals.WAIVER)
+        ? LostWithdrawals.asFarAsRecorded(catalog, found.objects())
+        : LostWithdrawals.of(catalog, found.objects());
   }
 }
