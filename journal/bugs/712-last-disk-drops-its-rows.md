@@ -22,4 +22,4 @@ A recovery takes that catalog whole, and each shard's position from the survivor
 
 **Tests.** `SalvageTest`; `LastDiskTest`, which had expected the row to be gone.
 
-**Cost.** In such a cluster, a flush that follows a change of the catalog first waits for it to be encoded and synced. Otherwise that takes at most a hundredth of one thread. One new change, two new steps of the ledger, and a field of an epoch.
+**Cost.** In such a cluster, a flush that follows a change of the catalog first waits for it to be encoded and synced. Otherwise it writes [at most a megabyte a second](1141-kept-catalog-is-seconds-old.md). One new change, two new steps of the ledger, and a field of an epoch.

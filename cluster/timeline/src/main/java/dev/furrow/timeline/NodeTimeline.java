@@ -91,7 +91,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   private final CatalogFetcher fetcher;
   private final Member member;
   private volatile Supplier<List<ShardReport>> reports = List::of;
-  private volatile Salvage.Source salvage = (_, _, _) -> null;
+  private volatile Salvage.Source salvage = (_, _, _, _) -> null;
   private volatile boolean started;
   private volatile boolean heardOfHistory;
   private volatile boolean halted;
@@ -131,7 +131,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
                 memory,
                 absences,
                 newcomers,
-                (logged, proved, end) -> salvage.beyond(logged, proved, end)),
+                (logged, proved, end, reigns) -> salvage.beyond(logged, proved, end, reigns)),
             new MemberHost());
     // A founder listens for a registry while the rest of the node starts.
     listen(Messages.LEADER_HINT, (_, body) -> onHint(Messages.decode(body, Peers.Peer.class)));
@@ -144,6 +144,11 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
    */
   public void salvageFrom(Salvage.Source shards) {
     salvage = shards;
+  }
+
+  /** Names the leader whose entry this node was fed last, by the time of its first. */
+  public long reign() {
+    return feed.entry().reign();
   }
 
   public void start() {

@@ -191,7 +191,7 @@ final class Node implements AutoCloseable {
     // Hang up before the stores close, which takes a while: the others then take over at once.
     own(transport);
     own(timeline::takeLeave);
-    timeline.subscribe(fed::onUpdate);
+    timeline.subscribe(update -> fed.onUpdate(update, timeline.reign()));
     timeline.subscribe(shards::onUpdate);
     timeline.salvageFrom(new LastDisk(dataFolder, shards, fed));
     timeline.reportFrom(shards::reports);

@@ -2,6 +2,7 @@ package dev.furrow.catalog.shards;
 
 import dev.furrow.catalog.Catalog;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,9 @@ public record Salvage(byte @Nullable [] catalog, List<Copy> copies, long cutAt) 
      *
      * @param proved the time through which the log is known to be committed
      * @param logEnd the time of its last entry
+     * @param endOfReign the time of its last entry from a leader, by that of the leader's first
      */
-    @Nullable Salvage beyond(Catalog logged, long proved, long logEnd);
+    @Nullable Salvage beyond(
+        Catalog logged, long proved, long logEnd, LongUnaryOperator endOfReign);
   }
 }

@@ -31,14 +31,15 @@ public final class FedCatalog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FedCatalog.class);
   private static final int FORMAT = 1;
 
-  /** Unless a store waits for it, a write is followed by a rest this many times as long. */
-  private static final int REST_FACTOR = 100;
+  /** Unless a store waits for one, writes are kept to a megabyte a second. */
+  private static final long REST_NANOS_PER_BYTE = 1_000;
 
   /**
    * @param time of the update that brought the catalog
+   * @param reign the first entry's time of the leader that made that update
    * @param positions of the node's shards at that time
    */
-  record Version(Catalog catalog, long time, Map<Integer, Long> positions) {}
+  record Version(Catalog catalog, long time, long reign, Map<Integer, Long> positions) {}
 
   private final Path file;
   private final Map<Integer, Long> positions = new HashMap<>();
@@ -65,13 +66,13 @@ public final class FedCatalog implements AutoCloseable {
 
   /** Call in order, and before the shards get the update. */
   @SuppressWarnings("ReferenceEquality") // Most updates carry the very same catalog.
-  public void onUpdate(TimelineUpdate update) {
+  public void onUpdate(TimelineUpdate update, long reign) {
     positions.putAll(update.positions());
     update.cuts().forEach(cut -> positions.merge(cut.shard(), cut.to(), Math::max));
     fedThrough = update.time();
     Version known = newest;
     if (known == null || known.catalog != update.catalog()) {
-      newest = new Version(update.catalog(), update.time(), Map.copyOf(positions));
+      newest = new Version(update.catalog(), update.time(), reign, Map.copyOf(positions));
       var _ = writer.schedule(this::keep, restsUntil - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
@@ -87,7 +88,6 @@ public final class FedCatalog implements AutoCloseable {
     if (due == null || due == written) {
       return;
     }
-    long began = System.nanoTime();
     try {
       // A lone node is fed by its own log.
       if (isKeptBy(due.catalog) && due.catalog.nodes().size() > 1) {
@@ -98,16 +98,15 @@ public final class FedCatalog implements AutoCloseable {
       written = due;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } finally {
-      restsUntil = began + REST_FACTOR * (System.nanoTime() - began);
     }
   }
 
   private void write(Version version) throws IOException {
-    Bytes.Writer out = new Bytes.Writer().int8(FORMAT).int64(version.time);
+    Bytes.Writer out = new Bytes.Writer().int8(FORMAT).int64(version.time).int64(version.reign);
     out.varint(version.positions.size());
     version.positions.forEach((shard, position) -> out.varint(shard).varint(position));
     byte[] body = out.sized(version.catalog.encode()).toArray();
+    restsUntil = System.nanoTime() + REST_NANOS_PER_BYTE * body.length;
     Path next = file.resolveSibling(file.getFileName() + ".next");
     Files.write(next, new Bytes.Writer().int32(Bytes.checksum(body)).toArray());
     Files.write(next, body, StandardOpenOption.APPEND);
@@ -134,11 +133,12 @@ public final class FedCatalog implements AutoCloseable {
     }
     Bytes.Reader in = new Bytes.Reader(body).expectVersion(FORMAT, "a node's newest catalog");
     long time = in.int64();
+    long reign = in.int64();
     Map<Integer, Long> reached = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
       reached.put(in.count(), in.varint());
     }
-    return new Version(Catalog.decode(in.sized()), time, reached);
+    return new Version(Catalog.decode(in.sized()), time, reign, reached);
   }
 
   @Override

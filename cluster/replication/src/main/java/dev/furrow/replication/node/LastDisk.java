@@ -19,13 +19,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a node's shards have beyond its registry log, without opening their stores. */
 public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implements Salvage.Source {
   @Override
-  public @Nullable Salvage beyond(Catalog logged, long proved, long logEnd) {
+  public @Nullable Salvage beyond(
+      Catalog logged, long proved, long logEnd, LongUnaryOperator endOfReign) {
     if (!FedCatalog.isKeptBy(logged)) {
       return null;
     }
@@ -34,7 +36,9 @@ public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implemen
       // A survivor that restarts recovers again, upon a log that has taken in this disk already.
       long covered =
           logged.cluster().lost().stream().mapToLong(TimeRange::to).reduce(proved, Math::max);
-      if (kept != null && kept.time() > covered && FedCatalog.isKeptBy(kept.catalog())) {
+      boolean logHasTheCatalog =
+          kept != null && kept.time() <= Math.max(covered, endOfReign.applyAsLong(kept.reign()));
+      if (kept != null && !logHasTheCatalog && FedCatalog.isKeptBy(kept.catalog())) {
         List<Salvage.Copy> copies = copiesBy(kept.catalog(), kept.time(), Long.MAX_VALUE);
         // Or it might show a load or a split of which the disk has only a part.
         boolean hasAllThatItRestsOn =
@@ -49,7 +53,6 @@ public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implemen
               kept.catalog().encode(), copies, cutAt(copies, Math.max(logEnd, kept.time())));
         }
       }
-      boolean logHasTheCatalog = kept != null && kept.time() <= covered;
       List<Salvage.Copy> copies =
           copiesBy(logged, proved, logHasTheCatalog ? Long.MAX_VALUE : proved);
       return new Salvage(null, copies, cutAt(copies, logEnd));

@@ -159,12 +159,16 @@ final class HostCluster implements AutoCloseable {
   }
 
   /** The same with what a stopped node's disk has. That node then runs. */
-  synchronized void recoverFrom(byte[] snapshot, String survivor) throws IOException {
+  void recoverFrom(byte[] snapshot, String survivor) throws IOException {
+    recoverFrom(snapshot, survivor, Registry.restore(snapshot).time());
+  }
+
+  synchronized void recoverFrom(byte[] snapshot, String survivor, long proved) throws IOException {
     registry = Registry.restore(snapshot);
     start(survivor);
     var disk = new LastDisk(dataOf(survivor), host(survivor), running.get(survivor).fed());
-    var salvage = disk.beyond(catalog(), time(), time());
-    commit(new Command.RecoverRegistry(time(), "the other disks burned", true, salvage))
+    var salvage = disk.beyond(catalog(), proved, time(), _ -> time());
+    commit(new Command.RecoverRegistry(proved, "the other disks burned", true, salvage))
         .result(Result.Done.class);
   }
 
@@ -214,7 +218,7 @@ final class HostCluster implements AutoCloseable {
             node.feed().interrupt();
           } else {
             var update = node.feed().next(name, registry, outcome.cuts());
-            node.fed().onUpdate(update);
+            node.fed().onUpdate(update, /* reign= */ 1);
             node.host().onUpdate(update);
           }
         });

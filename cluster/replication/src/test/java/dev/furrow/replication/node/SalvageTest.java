@@ -81,6 +81,27 @@ class SalvageTest {
   }
 
   @Test
+  void aLogThatIsAheadOfTheKeptCatalogLosesNoChangeThoughItIsNotProvedCommitted()
+      throws IOException {
+    long proved = cluster.time();
+    cluster.makePrimary(0, "b");
+    write("b");
+    awaitOnDisk(2);
+    Futures.await(store("a", 0).flush());
+    cluster.deaf.add("a");
+    cluster.commit(new Command.Note("only in the log", "", "", null));
+    cluster.stopAll();
+    cluster.deaf.clear();
+
+    cluster.recoverFrom(cluster.snapshot(), "a", proved);
+
+    assertThat(cluster.catalog().audit())
+        .extracting(entry -> entry.action())
+        .contains("only in the log", "recover_registry");
+    assertEveryCopyGoesOnWithAllRows();
+  }
+
+  @Test
   void aLostSplitIsKept() throws IOException {
     Stream.of(new Command.SplitShards(2), new Command.BeginSplit(0), new Command.CommitSplit(0))
         .forEach(cluster::commit);

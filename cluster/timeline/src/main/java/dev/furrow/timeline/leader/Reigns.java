@@ -35,6 +35,10 @@ final class Reigns {
     return lastByFirst.isEmpty() ? 0 : lastByFirst.firstKey();
   }
 
+  long endOf(long reign) {
+    return lastByFirst.getOrDefault(reign, Times.BEGINNING);
+  }
+
   boolean spans(long time) {
     Map.Entry<Long, Long> reign = lastByFirst.floorEntry(time);
     return reign != null && reign.getValue() >= time;

@@ -25,7 +25,8 @@ public record Survival(String reason, List<Bookmark> committed, long disputedAft
             .filter(entry -> entry.reign() <= proved && reigns.contradicts(entry))
             .mapToLong(reigns::lastBefore)
             .reduce(Math.min(proved, disputedAfter), Math::min);
-    Salvage salvage = agreed < proved ? null : disk.beyond(logged, proved, reigns.newest().time());
+    Salvage salvage =
+        agreed < proved ? null : disk.beyond(logged, proved, reigns.newest().time(), reigns::endOf);
     return new Command.RecoverRegistry(
         Math.max(agreed, reigns.firstTime() - 1), reason, /* thorough= */ true, salvage);
   }
