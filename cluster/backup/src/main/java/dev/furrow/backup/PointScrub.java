@@ -61,7 +61,9 @@ public final class PointScrub {
     }
     Lineage lineage = Lineage.of(new BackupObjects(store, cluster));
     if (lineage != null) {
-      checkChapter(lineage, now / pause(window), lineage.firstWithin(window));
+      // A window that was lengthened reaches back to what the shorter one has pruned.
+      long first = Math.max(lineage.firstWithin(window), lineage.objects.floor());
+      checkChapter(lineage, now / pause(window), first);
     }
     try {
       checkNewest(lineage, promised);

@@ -625,6 +625,18 @@ class RestoreSimulationTest {
     }
   }
 
+  @Test
+  void aLongerWindowDoesNotMakeWhatWasPrunedALoss() throws IOException {
+    found(2);
+    for (int round = 0; round < 10; round++) {
+      window = WINDOW;
+      play(100);
+      collectGarbage();
+      window = WINDOW.multipliedBy(100);
+      assertThat(scrubEveryChapter(new PointScrub(leader, cluster.id))).isNull();
+    }
+  }
+
   private String scrubEveryChapter(PointScrub scrub) {
     for (int turn = cluster.objects.keys("backup/chapters/").size(); turn > 0; turn--) {
       scrub.step(cluster.objects, cluster.time() - turn * PointScrub.pause(window), window);
