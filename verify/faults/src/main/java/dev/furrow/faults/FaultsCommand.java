@@ -92,8 +92,13 @@ public final class FaultsCommand {
     @Option(names = "--erasures", description = "Erase some entities again and again.")
     boolean erasures;
 
+    @Option(
+        names = "--governance",
+        description = "Also check what must be deleted, withheld or rolled back.")
+    boolean governance;
+
     Intensity intensity() {
-      return new Intensity(Math.max(1, ease), ballast, !narrow, ranged, erasures);
+      return new Intensity(Math.max(1, ease), ballast, !narrow, ranged, erasures, governance);
     }
 
     Path newHistory() throws IOException {
@@ -190,12 +195,14 @@ public final class FaultsCommand {
             new Recorder(
                 recording.newHistory(), run, recording.seed, brokers != null, intensity.wide());
         var workload = new Workload(run, config, brokers, recording.seed, intensity, recorder)) {
+      workload.startGovernance(null);
       workload.start();
       if (storm) {
         workload.startRollbackStorm();
       }
       note(Instant.now() + " The clients are running; faults may begin.");
       Pace.sleep(length);
+      workload.finishGovernance();
       workload.finish();
     }
     return check(recording.dir, null);

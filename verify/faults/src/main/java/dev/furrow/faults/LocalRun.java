@@ -2,8 +2,11 @@ package dev.furrow.faults;
 
 import dev.furrow.client.ClientConfig;
 import dev.furrow.client.FurrowClient;
+import dev.furrow.core.Durations;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import dev.furrow.core.backup.ArchiveSettings;
+import dev.furrow.core.backup.ArchiveUrl;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Recorder;
 import dev.furrow.faults.nemesis.Backups;
@@ -22,9 +25,13 @@ import dev.furrow.local.SmallMachine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workload and the nemesis on a cluster and a broker of their own.
@@ -44,6 +51,9 @@ record LocalRun(
   private static final int PORTS_PER_NODE = 10;
   private static final int RESTORED_NODES = 3;
 
+  /** A purge waits out the restore window. */
+  private static final Duration PURGING_WINDOW = Duration.ofSeconds(10);
+
   /** Writes the history, and leaves the nodes' data and logs beside it. */
   void record(Path history, Consumer<String> log) throws IOException {
     SmallMachine.stopOptimising();
@@ -54,10 +64,7 @@ record LocalRun(
             .nodes(nodes)
             .port(port)
             .jvmOptions(nodeJvm())
-            .archive(
-                kinds.contains(FaultKind.ARCHIVE_AWAY)
-                    ? Backups.archiveIn(dir.resolve(BACKUPS))
-                    : null);
+            .archive(archiveSettings());
     try (SmallDisk _ = small ? SmallDisk.mount(home.resolve(Nemesis.ON_SMALL_DISK)) : null;
         Cables cables = new Cables();
         Brokers brokers = startBrokers()) {
@@ -115,15 +122,45 @@ record LocalRun(
         FurrowClient operator = new FurrowClient(config);
         Workload workload =
             new Workload(RUN, config, brokers.first().address(), seed, intensity, recorder)) {
+      workload.startGovernance(() -> folders(cluster));
       workload.start();
       Backups backups = new Backups(cluster, dir.resolve(BACKUPS));
+      Nemesis nemesis =
+          new Nemesis(cluster, cables, brokers, operator, backups, recorder, workload, seed, log);
       try (Eviction _ = intensity.wide() ? new Eviction(cluster.dir(), recorder) : null) {
-        new Nemesis(cluster, cables, brokers, operator, backups, recorder, workload, seed, log)
-            .run(kinds, faults);
+        nemesis.run(kinds, faults);
+      }
+      workload.finishGovernance();
+      if (intensity.governance()) {
+        setRestoreWindow(operator, ArchiveSettings.USUAL_WINDOW);
+        nemesis.awaitRestorePoint();
       }
       workload.finish();
       backups.newest().ifPresent(backup -> restore(backup, workload, recorder));
     }
+  }
+
+  private @Nullable ArchiveSettings archiveSettings() {
+    if (intensity.governance()) {
+      return new ArchiveSettings(archive(), PURGING_WINDOW);
+    }
+    return kinds.contains(FaultKind.ARCHIVE_AWAY) ? Backups.archiveIn(dir.resolve(BACKUPS)) : null;
+  }
+
+  private ArchiveUrl archive() {
+    return Backups.archiveIn(dir.resolve(BACKUPS)).url();
+  }
+
+  private List<Path> folders(LocalCluster cluster) {
+    return Stream.concat(
+            cluster.nodes().stream().map(node -> Path.of(node.dataDir())),
+            Stream.of(archive().folder()))
+        .toList();
+  }
+
+  private void setRestoreWindow(FurrowClient operator, Duration window) {
+    operator.post(
+        "/v1/archive", Map.of("url", archive().text(), "restore_window", Durations.format(window)));
   }
 
   private void restore(Backups.Backup backup, Workload workload, Recorder recorder) {

@@ -62,6 +62,7 @@ public final class Checker {
     ClockCheck.run(history, findings);
     ReformCheck.run(history, findings);
     ErasureCheck.run(history, findings);
+    PurgeCheck.run(history, findings);
     Stream.of(Model.values())
         .filter(Model::moves)
         .forEach(model -> new AliasCheck(history, findings, model).run());

@@ -34,6 +34,8 @@ public enum Promise {
   RESTORE,
   /** An erased entity's past is gone within 5 s, and its old events never count again. */
   ERASURE,
+  /** Once an erasure is called purged, no file has its key or its texts. */
+  PURGED_BYTES,
   /** An error code means what the docs say: nothing stored, or the caller's own mistake. */
   HONEST_ERRORS,
   /** No node crashes, and the cluster recovers from every fault with no operator. */

@@ -3,6 +3,7 @@ package dev.furrow.faults.history;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.furrow.core.ReasonCode;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What was sent and what came back. Times are the cluster's, in microseconds, unless noted. */
@@ -30,6 +31,19 @@ public sealed interface Fact {
   /** The sum of those events. */
   record LeaverRead(int entity, long asOf, @Nullable Long value, boolean degraded)
       implements Fact {}
+
+  /** A planted text that is never erased, so a search that works finds it. */
+  record KeptText(String text) implements Fact {}
+
+  record PurgedText(String text, long erasedAt) {}
+
+  /**
+   * A search of the nodes' folders and the archive.
+   *
+   * @param purged what was called purged before it began
+   * @param found the files that have each planted text
+   */
+  record FileSearch(List<PurgedText> purged, Map<String, List<String>> found) implements Fact {}
 
   /** The set-up is over, and the workload runs from here on. */
   record Ready(long instant) implements Fact {}

@@ -130,7 +130,8 @@ public final class Nemesis {
     }
   }
 
-  private void awaitRestorePoint() {
+  /** Makes an instant from now on the one that the run restores. */
+  public void awaitRestorePoint() {
     long now = Times.wallClock();
     await(
         "a new restore point",

@@ -12,9 +12,11 @@ final class Chores {
   record Backfill(int version, long definedAt) {}
 
   private final Session session;
+  private final boolean runsNightly;
   private volatile Backfill newest = new Backfill(0, 0);
 
-  Chores(Session session) {
+  Chores(Session session, boolean runsNightly) {
+    this.runsNightly = runsNightly;
     this.session = session;
   }
 
@@ -25,7 +27,11 @@ final class Chores {
   /** For one thread only. */
   void next(RandomGenerator random) {
     switch (random.nextInt(3)) {
-      case 0 -> session.insist("nightly", Session.post("/v1/nightly", Map.of()), random);
+      case 0 -> {
+        if (runsNightly) {
+          session.insist("nightly", Session.post("/v1/nightly", Map.of()), random);
+        }
+      }
       case 1 ->
           stopForAWhile(Session.pick(List.of(Feature.COUNT, Feature.PEAK), random).view, random);
       default -> defineNextVersion(random);

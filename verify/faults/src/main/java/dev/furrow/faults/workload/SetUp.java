@@ -313,6 +313,12 @@ final class SetUp {
     }
   }
 
+  /** Applies definitions in which {@code RUN} stands for the run, and awaits their backfills. */
+  static void defineAndAwait(Session session, String definitions, RandomGenerator random) {
+    session.apply("more.yaml", definitions.replace("RUN", session.run), random);
+    await("the backfills", () -> session.client.get("/v1/backfills").path("pending").isEmpty());
+  }
+
   static void await(String what, BooleanSupplier condition) {
     if (!Waiting.until(condition, LIMIT)) {
       throw FurrowException.unavailable("waited two minutes in vain for " + what);

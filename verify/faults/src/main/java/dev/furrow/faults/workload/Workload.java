@@ -9,6 +9,7 @@ import dev.furrow.faults.history.Recorder;
 import dev.furrow.faults.history.Table;
 import dev.furrow.local.Waiting;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ public final class Workload implements AutoCloseable {
   private static final int FREQUENT_MILLIS = 2000;
   private static final int LEAST_ROUNDS = 8;
   private static final int LEAVERS = 4;
+  private static final int SCENARIO_PAUSE_MILLIS = 50;
 
   private final Session session;
   private final SplittableRandom random;
@@ -52,6 +55,9 @@ public final class Workload implements AutoCloseable {
   private final Tallies tallies;
   private final DeepBorrowers deep;
   private final AddedAggregates added;
+  private List<Scenario> scenarios = List.of();
+  private final List<CompletableFuture<Void>> scenarioWorkers = new ArrayList<>();
+  private volatile boolean scenariosEnding;
   private final List<CompletableFuture<Void>> workers = new ArrayList<>();
   private final List<AtomicInteger> roundsOfFrequent = new ArrayList<>();
   private volatile boolean stopping;
@@ -76,7 +82,8 @@ public final class Workload implements AutoCloseable {
     aliases = new Aliases(session, Model.MOVING);
     challenger = new Aliases(session, Model.CHALLENGER);
     batchFed = new Aliases(session, Model.BATCH_FED);
-    chores = new Chores(session);
+    // Nightly runs that purge an archive queue behind one another, so Purges alone starts them.
+    chores = new Chores(session, !intensity.governance());
     tallies = new Tallies(session);
     deep = new DeepBorrowers(session, streams, batches);
     added = new AddedAggregates(session);
@@ -174,6 +181,50 @@ public final class Workload implements AutoCloseable {
       spawn(1, 300 * ease, leaver::change);
       spawn(1, 60 * ease, leaver::read);
     }
+  }
+
+  /**
+   * Sets up and starts the clients of {@code --governance}, if the run has them.
+   *
+   * @param folders where the cluster keeps its data, or null if that is out of reach
+   */
+  public void startGovernance(@Nullable Supplier<List<Path>> folders) {
+    if (!intensity.governance()) {
+      return;
+    }
+    scenarios = governance(folders);
+    scenarios.forEach(scenario -> scenario.define(random));
+    for (Scenario scenario : scenarios) {
+      repeat(scenario::change);
+      repeat(scenario::ask);
+    }
+  }
+
+  private List<Scenario> governance(@Nullable Supplier<List<Path>> folders) {
+    List<Scenario> all = new ArrayList<>();
+    if (folders != null) {
+      all.add(new Purges(session, folders));
+    }
+    return all;
+  }
+
+  private void repeat(Consumer<RandomGenerator> step) {
+    RandomGenerator own = random.split();
+    Runnable loop =
+        () -> {
+          do {
+            guarded(() -> step.accept(own));
+            pause(own.nextInt(2 * SCENARIO_PAUSE_MILLIS * intensity.ease()));
+          } while (!scenariosEnding && !stopping);
+        };
+    scenarioWorkers.add(CompletableFuture.runAsync(loop, Thread.ofPlatform().daemon()::start));
+  }
+
+  /** Ends those clients, while the others go on. All faults must be healed by now. */
+  public void finishGovernance() {
+    scenariosEnding = true;
+    Futures.awaitAll(scenarioWorkers);
+    scenarios.forEach(scenario -> guarded(() -> scenario.finish(random)));
   }
 
   private void startWide(Feeds feeds, int ease) {

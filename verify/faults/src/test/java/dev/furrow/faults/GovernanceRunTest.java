@@ -1,0 +1,39 @@
+package dev.furrow.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.faults.check.Checker;
+import dev.furrow.faults.check.Promise;
+import dev.furrow.faults.check.Verdict;
+import dev.furrow.faults.history.History;
+import dev.furrow.faults.nemesis.FaultKind;
+import dev.furrow.faults.workload.Intensity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class GovernanceRunTest {
+  private static final List<FaultKind> KINDS =
+      List.of(FaultKind.KILL_ALL, FaultKind.OLD_DISK, FaultKind.PAUSE);
+
+  @Test
+  void whatMustGoIsGoneInSpiteOfFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+      throws IOException {
+    Path file = dir.resolve("history.jsonl");
+    new LocalRun(dir, 1, 3, 0, KINDS, KINDS.size(), new Intensity(4, 0, false, false, false, true))
+        .record(file, System.err::println);
+
+    Verdict verdict = Checker.check(History.read(file));
+
+    System.err.println(verdict);
+    // ShortMixTest holds pauses to their limit.
+    assertThat(verdict.examples())
+        .as("violations; the history and logs are in " + dir)
+        .filteredOn(line -> !line.startsWith(Promise.AVAILABILITY.name()))
+        .isEmpty();
+    assertThat(verdict.answered()).containsKeys("filesearch");
+  }
+}
