@@ -1,5 +1,6 @@
 package dev.furrow.faults;
 
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Times;
 import dev.furrow.faults.check.Checker;
 import dev.furrow.faults.check.Promise;
@@ -28,6 +29,10 @@ final class MadeUp {
 
   MadeUp during(int start, int end, Fact fact) {
     return with(new Op<>(seconds(start), seconds(end), null, null, null, fact));
+  }
+
+  MadeUp failing(int moment, ErrorCode error, Fact fact) {
+    return with(new Op<>(seconds(moment), seconds(moment), null, error, "", fact));
   }
 
   MadeUp with(Op<?> op) {

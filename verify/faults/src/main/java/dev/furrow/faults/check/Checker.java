@@ -52,7 +52,9 @@ public final class Checker {
         .all(Fact.Incident.class)
         .forEach(op -> findings.add(Promise.RECOVERY, op, op.fact().what()));
     for (Op<?> op : history.all()) {
-      if ((CALLERS_MISTAKES.contains(op.error()) && !CanaryCheck.judges(op))
+      if ((CALLERS_MISTAKES.contains(op.error())
+              && !CanaryCheck.judges(op)
+              && !ReadersCheck.isDenial(op))
           || op.error() == ErrorCode.INTERNAL) {
         findings.add(
             Promise.HONEST_ERRORS, op, kind(op) + " got " + op.error() + ": " + op.message());
@@ -63,6 +65,7 @@ public final class Checker {
     ReformCheck.run(history, findings);
     ErasureCheck.run(history, findings);
     PurgeCheck.run(history, findings);
+    ReadersCheck.run(history, findings);
     Stream.of(Model.values())
         .filter(Model::moves)
         .forEach(model -> new AliasCheck(history, findings, model).run());

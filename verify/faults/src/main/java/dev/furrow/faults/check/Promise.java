@@ -36,6 +36,8 @@ public enum Promise {
   ERASURE,
   /** Once an erasure is called purged, no file has its key or its texts. */
   PURGED_BYTES,
+  /** Within 5 s, a table's features are given to its {@code readers} and to no other team. */
+  READERS,
   /** An error code means what the docs say: nothing stored, or the caller's own mistake. */
   HONEST_ERRORS,
   /** No node crashes, and the cluster recovers from every fault with no operator. */

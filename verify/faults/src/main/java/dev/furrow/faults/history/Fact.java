@@ -45,6 +45,12 @@ public sealed interface Fact {
    */
   record FileSearch(List<PurgedText> purged, Map<String, List<String>> found) implements Fact {}
 
+  /** A table's {@code readers} were set, with the outsiders' team or without. */
+  record Readers(boolean open) implements Fact {}
+
+  /** An outsider asked for a feature of that table. */
+  record Peek(String path) implements Fact {}
+
   /** The set-up is over, and the workload runs from here on. */
   record Ready(long instant) implements Fact {}
 

@@ -3,7 +3,7 @@ package dev.furrow.faults.workload;
 import java.util.random.RandomGenerator;
 
 /** Clients with tables or models of their own, which no other part of the workload touches. */
-interface Scenario {
+interface Scenario extends AutoCloseable {
   /** Needs a sound cluster. */
   void define(RandomGenerator random);
 
@@ -15,4 +15,7 @@ interface Scenario {
 
   /** Runs after the last fault and the last round. */
   default void finish(RandomGenerator random) {}
+
+  @Override
+  default void close() {}
 }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -61,6 +62,14 @@ final class Session implements AutoCloseable {
     this.client = new FurrowClient(config);
     this.recorder = recorder;
     this.nodes = config.urls();
+  }
+
+  /** Another caller of the same cluster, whose calls go into the same history. */
+  Session withNewToken(Map<String, ?> wanted) {
+    String token = client.post("/v1/tokens", wanted).required("token").asString();
+    String urls = nodes.stream().map(URI::toString).collect(Collectors.joining(","));
+    return new Session(
+        run, wide, ClientConfig.of(urls, token).withCaFile(config.caFile()), recorder);
   }
 
   /** The workload's idea of the present, so that no clock of its own has to be right. */

@@ -205,6 +205,7 @@ public final class Workload implements AutoCloseable {
     if (folders != null) {
       all.add(new Purges(session, folders));
     }
+    all.add(new Outsider(session));
     return all;
   }
 
@@ -386,6 +387,7 @@ public final class Workload implements AutoCloseable {
     if (losses != null) {
       losses.close();
     }
+    scenarios.forEach(Scenario::close);
     session.close();
   }
 }
