@@ -66,6 +66,7 @@ public final class Checker {
     ErasureCheck.run(history, findings);
     PurgeCheck.run(history, findings);
     ReadersCheck.run(history, findings);
+    RetentionCheck.run(history, findings);
     Stream.of(Model.values())
         .filter(Model::moves)
         .forEach(model -> new AliasCheck(history, findings, model).run());

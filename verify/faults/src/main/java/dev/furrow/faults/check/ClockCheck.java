@@ -10,7 +10,7 @@ import dev.furrow.faults.history.Op;
 /** Holds every instant that a client saw against the recorder's own clock. */
 final class ClockCheck {
   /** Only a wrong majority may take the time further off than this, and only by slowing it. */
-  private static final long MOST_ERROR = 10 * Times.SECOND;
+  static final long MOST_ERROR = 10 * Times.SECOND;
 
   private ClockCheck() {}
 

@@ -17,6 +17,7 @@ record ErasureCheck(
     history.all(Fact.LeaverRead.class).forEach(check::judge);
     history.all().stream()
         .filter(op -> op.error() == ErrorCode.GONE && !(op.fact() instanceof Fact.LeaverRead))
+        .filter(op -> !(op.fact() instanceof Fact.FleetingRead))
         .forEach(op -> findings.add(Promise.ERASURE, op, "it is gone, but was never erased"));
   }
 

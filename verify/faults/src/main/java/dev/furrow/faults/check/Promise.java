@@ -38,6 +38,8 @@ public enum Promise {
   PURGED_BYTES,
   /** Within 5 s, a table's features are given to its {@code readers} and to no other team. */
   READERS,
+  /** What needs rows from before the horizon is gone, and all else keeps its value. */
+  RETENTION,
   /** An error code means what the docs say: nothing stored, or the caller's own mistake. */
   HONEST_ERRORS,
   /** No node crashes, and the cluster recovers from every fault with no operator. */

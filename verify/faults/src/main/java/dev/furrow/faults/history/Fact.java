@@ -2,6 +2,7 @@ package dev.furrow.faults.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.furrow.core.ReasonCode;
+import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,19 @@ public sealed interface Fact {
 
   /** An outsider asked for a feature of that table. */
   record Peek(String path) implements Fact {}
+
+  /** An event of the source that has a retention. */
+  record FleetingEvent(long time, long amount, long instant) implements Fact {}
+
+  /** The sum of those events. */
+  record FleetingRead(long time, long asOf, @Nullable Long value) implements Fact {
+    public static final long WINDOW = 5 * Times.SECOND;
+  }
+
+  /** That source's {@code retained_from}. */
+  record Horizon(long time) implements Fact {
+    public static final long PERIOD = 30 * Times.SECOND;
+  }
 
   /** The set-up is over, and the workload runs from here on. */
   record Ready(long instant) implements Fact {}

@@ -206,6 +206,7 @@ public final class Workload implements AutoCloseable {
       all.add(new Purges(session, folders));
     }
     all.add(new Outsider(session));
+    all.add(new Expiries(session));
     return all;
   }
 
