@@ -34,6 +34,7 @@ class GovernanceRunTest {
         .as("violations; the history and logs are in " + dir)
         .filteredOn(line -> !line.startsWith(Promise.AVAILABILITY.name()))
         .isEmpty();
-    assertThat(verdict.answered()).containsKeys("peek", "fleetingread", "filesearch");
+    assertThat(verdict.answered())
+        .containsKeys("peek", "fleetingread", "accountread", "filesearch");
   }
 }

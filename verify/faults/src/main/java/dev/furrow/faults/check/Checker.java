@@ -67,6 +67,7 @@ public final class Checker {
     PurgeCheck.run(history, findings);
     ReadersCheck.run(history, findings);
     RetentionCheck.run(history, findings);
+    DeletionCheck.run(history, findings);
     Stream.of(Model.values())
         .filter(Model::moves)
         .forEach(model -> new AliasCheck(history, findings, model).run());

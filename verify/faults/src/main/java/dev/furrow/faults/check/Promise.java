@@ -40,6 +40,8 @@ public enum Promise {
   READERS,
   /** What needs rows from before the horizon is gone, and all else keeps its value. */
   RETENTION,
+  /** A deletion from a view's topic takes the entity's value, and no older one comes back. */
+  VIEW_DELETIONS,
   /** An error code means what the docs say: nothing stored, or the caller's own mistake. */
   HONEST_ERRORS,
   /** No node crashes, and the cluster recovers from every fault with no operator. */

@@ -65,6 +65,17 @@ public sealed interface Fact {
     public static final long PERIOD = 30 * Times.SECOND;
   }
 
+  /**
+   * A record of a stored view's topic, which the broker acknowledged.
+   *
+   * @param amount one that no other record has, or null for a deletion
+   */
+  record AccountChange(int entity, @Nullable Long amount) implements Fact {}
+
+  record AccountRead(
+      int entity, boolean fresh, long instant, @Nullable Long amount, boolean degraded)
+      implements Fact {}
+
   /** The set-up is over, and the workload runs from here on. */
   record Ready(long instant) implements Fact {}
 

@@ -55,6 +55,7 @@ public final class Workload implements AutoCloseable {
   private final Tallies tallies;
   private final DeepBorrowers deep;
   private final AddedAggregates added;
+  private final @Nullable String brokers;
   private List<Scenario> scenarios = List.of();
   private final List<CompletableFuture<Void>> scenarioWorkers = new ArrayList<>();
   private volatile boolean scenariosEnding;
@@ -71,6 +72,7 @@ public final class Workload implements AutoCloseable {
       Intensity intensity,
       Recorder recorder) {
     this.intensity = intensity;
+    this.brokers = brokers;
     session = new Session(run, intensity.wide(), config, recorder);
     random = new SplittableRandom(seed);
     SetUp setUp = new SetUp(session, brokers, intensity.ranged());
@@ -207,6 +209,9 @@ public final class Workload implements AutoCloseable {
     }
     all.add(new Outsider(session));
     all.add(new Expiries(session));
+    if (brokers != null) {
+      all.add(new Deletions(session, brokers));
+    }
     return all;
   }
 
