@@ -35,6 +35,6 @@ class GovernanceRunTest {
         .filteredOn(line -> !line.startsWith(Promise.AVAILABILITY.name()))
         .isEmpty();
     assertThat(verdict.answered())
-        .containsKeys("peek", "fleetingread", "accountread", "filesearch");
+        .containsKeys("peek", "fleetingread", "accountread", "monitoredmoves", "filesearch");
   }
 }

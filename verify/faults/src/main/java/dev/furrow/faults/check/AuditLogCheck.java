@@ -96,12 +96,14 @@ final class AuditLogCheck {
     };
   }
 
-  /** The set-up's gate results and lasting promotions are not. */
+  /** The set-up's gate results and lasting promotions are not, nor are monitors' rollbacks. */
   private boolean wouldBeInTheHistory(Change change) {
     return change.action().equals("promote")
         ? Stream.of(Model.values())
             .anyMatch(m -> m.moves() && m.nameIn(run).equals(change.subject()))
-        : ALWAYS_RECORDED.contains(change.action()) && change.subject().startsWith(run + "_");
+        : ALWAYS_RECORDED.contains(change.action())
+            && change.subject().startsWith(run + "_")
+            && !Fact.MonitoredMoves.modelsIn(run).contains(change.subject());
   }
 
   private void hasWhatItShowed(Set<Fact.AuditEntry> kept) {

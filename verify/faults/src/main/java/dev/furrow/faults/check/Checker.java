@@ -68,6 +68,7 @@ public final class Checker {
     ReadersCheck.run(history, findings);
     RetentionCheck.run(history, findings);
     DeletionCheck.run(history, findings);
+    MonitorCheck.run(history, findings);
     Stream.of(Model.values())
         .filter(Model::moves)
         .forEach(model -> new AliasCheck(history, findings, model).run());

@@ -76,6 +76,22 @@ public sealed interface Fact {
       int entity, boolean fresh, long instant, @Nullable Long amount, boolean degraded)
       implements Fact {}
 
+  /**
+   * A model that only its monitor rolls back, in the end.
+   *
+   * @param failing the versions that were promoted after {@link #SOUND}, and refuse every request
+   * @param holders the version after each move of its history
+   */
+  record MonitoredMoves(String model, List<Integer> failing, List<Integer> holders)
+      implements Fact {
+    /** The second version, so that a rollback too many has somewhere to go. */
+    public static final int SOUND = 2;
+
+    public static List<String> modelsIn(String run) {
+      return List.of(run + "_sound", run + "_sick");
+    }
+  }
+
   /** The set-up is over, and the workload runs from here on. */
   record Ready(long instant) implements Fact {}
 

@@ -212,6 +212,7 @@ public final class Workload implements AutoCloseable {
     if (brokers != null) {
       all.add(new Deletions(session, brokers));
     }
+    all.add(new Monitors(session));
     return all;
   }
 
