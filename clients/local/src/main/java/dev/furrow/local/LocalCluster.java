@@ -127,17 +127,8 @@ public final class LocalCluster {
 
   /** The same, with any node that this object starts behind {@code cables}. */
   public static LocalCluster start(Path dir, Options options, @Nullable Cables cables) {
-    LocalCluster cluster = new LocalCluster(dir, cables);
     boolean isNew = !exists(dir);
-    if (!isNew && options.restore() != null) {
-      throw FurrowException.refused(dir + " holds a cluster already; restore into a new folder");
-    }
-    cluster.locked(
-        () -> {
-          if (!exists(dir)) {
-            ClusterFounder.found(cluster.dir, options);
-          }
-        });
+    LocalCluster cluster = create(dir, options, cables);
     try {
       cluster.startMissing();
     } catch (RuntimeException e) {
@@ -146,6 +137,21 @@ public final class LocalCluster {
       }
       throw e;
     }
+    return cluster;
+  }
+
+  /** Creates a cluster in {@code dir} unless one is there, and starts no node. */
+  public static LocalCluster create(Path dir, Options options, @Nullable Cables cables) {
+    LocalCluster cluster = new LocalCluster(dir, cables);
+    if (exists(dir) && options.restore() != null) {
+      throw FurrowException.refused(dir + " holds a cluster already; restore into a new folder");
+    }
+    cluster.locked(
+        () -> {
+          if (!exists(dir)) {
+            ClusterFounder.found(cluster.dir, options);
+          }
+        });
     return cluster;
   }
 

@@ -14,6 +14,7 @@ import dev.furrow.faults.nemesis.Brokers;
 import dev.furrow.faults.nemesis.Eviction;
 import dev.furrow.faults.nemesis.FaultKind;
 import dev.furrow.faults.nemesis.Nemesis;
+import dev.furrow.faults.nemesis.RestoreFault;
 import dev.furrow.faults.nemesis.SmallDisk;
 import dev.furrow.faults.workload.Intensity;
 import dev.furrow.faults.workload.Workload;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -174,8 +176,12 @@ record LocalRun(
             .jvmOptions(jvm)
             .restore(backup.from());
     try {
-      LocalCluster restored = LocalCluster.start(dir.resolve("restored"), options);
+      LocalCluster restored = LocalCluster.create(dir.resolve("restored"), options, null);
       try {
+        if (intensity.governance()) {
+          RestoreFault.strike(restored, new SplittableRandom(seed), recorder);
+        }
+        restored.startMissing();
         workload.tryRestored(
             ClientConfig.of(String.join(",", restored.urls()), restored.token()), backup.instant());
       } finally {

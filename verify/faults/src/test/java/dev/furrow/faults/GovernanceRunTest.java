@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.faults.check.Checker;
 import dev.furrow.faults.check.Promise;
 import dev.furrow.faults.check.Verdict;
+import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.History;
+import dev.furrow.faults.history.Op;
 import dev.furrow.faults.nemesis.FaultKind;
+import dev.furrow.faults.nemesis.RestoreFault;
 import dev.furrow.faults.workload.Intensity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,7 +29,8 @@ class GovernanceRunTest {
     new LocalRun(dir, 1, 3, 0, KINDS, KINDS.size(), new Intensity(4, 0, false, false, false, true))
         .record(file, System.err::println);
 
-    Verdict verdict = Checker.check(History.read(file));
+    History history = History.read(file);
+    Verdict verdict = Checker.check(history);
 
     System.err.println(verdict);
     // ShortMixTest holds pauses to their limit.
@@ -34,7 +38,25 @@ class GovernanceRunTest {
         .as("violations; the history and logs are in " + dir)
         .filteredOn(line -> !line.startsWith(Promise.AVAILABILITY.name()))
         .isEmpty();
+    assertThat(verdict.faults()).containsKey(RestoreFault.KIND);
     assertThat(verdict.answered())
-        .containsKeys("peek", "fleetingread", "accountread", "monitoredmoves", "filesearch");
+        .containsKeys(
+            "peek", "fleetingread", "accountread", "monitoredmoves", "restored", "filesearch");
+    History forged =
+        new History(history.all().stream().map(GovernanceRunTest::withoutRestoredRows).toList());
+    assertThat(Checker.check(forged).violations()).containsKey(Promise.RESTORE);
+  }
+
+  /** As if a node had taken a shard that it had only begun to fetch for a whole one. */
+  private static Op<?> withoutRestoredRows(Op<?> op) {
+    return op.fact() instanceof Fact.Restored(Fact.StoredRows rows) && rows.entity() == 0
+        ? new Op<>(
+            op.start(),
+            op.end(),
+            op.node(),
+            null,
+            null,
+            new Fact.Restored(new Fact.StoredRows(rows.table(), 0, List.of())))
+        : op;
   }
 }
