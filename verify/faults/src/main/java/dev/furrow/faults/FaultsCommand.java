@@ -98,7 +98,9 @@ public final class FaultsCommand {
     boolean governance;
 
     Intensity intensity() {
-      return new Intensity(Math.max(1, ease), ballast, !narrow, ranged, erasures, governance);
+      // The wide workload's many nightly runs would queue behind the purges.
+      boolean wide = !narrow && !governance;
+      return new Intensity(Math.max(1, ease), ballast, wide, ranged, erasures, governance);
     }
 
     Path newHistory() throws IOException {

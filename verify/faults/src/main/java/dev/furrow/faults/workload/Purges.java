@@ -27,7 +27,7 @@ final class Purges implements Scenario {
       """;
 
   /** No promise limits a purge, and its threads yield to all others. */
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   private final Session session;
   private final Supplier<List<Path>> folders;

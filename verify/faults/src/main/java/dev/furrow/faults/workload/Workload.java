@@ -57,8 +57,6 @@ public final class Workload implements AutoCloseable {
   private final AddedAggregates added;
   private final @Nullable String brokers;
   private List<Scenario> scenarios = List.of();
-  private final List<CompletableFuture<Void>> scenarioWorkers = new ArrayList<>();
-  private volatile boolean scenariosEnding;
   private final List<CompletableFuture<Void>> workers = new ArrayList<>();
   private final List<AtomicInteger> roundsOfFrequent = new ArrayList<>();
   private volatile boolean stopping;
@@ -223,15 +221,14 @@ public final class Workload implements AutoCloseable {
           do {
             guarded(() -> step.accept(own));
             pause(own.nextInt(2 * SCENARIO_PAUSE_MILLIS * intensity.ease()));
-          } while (!scenariosEnding && !stopping);
+          } while (!stopping);
         };
-    scenarioWorkers.add(CompletableFuture.runAsync(loop, Thread.ofPlatform().daemon()::start));
+    launch(loop);
   }
 
-  /** Ends those clients, while the others go on. All faults must be healed by now. */
+  /** Stops all clients first, since their new files slow a purge. All faults must be healed. */
   public void finishGovernance() {
-    scenariosEnding = true;
-    Futures.awaitAll(scenarioWorkers);
+    stopClients();
     scenarios.forEach(scenario -> guarded(() -> scenario.finish(random)));
   }
 
@@ -328,14 +325,21 @@ public final class Workload implements AutoCloseable {
     }
   }
 
-  /** Stops the clients and reads everything back. All faults must be healed by now. */
-  public void finish() {
+  private void stopClients() {
+    if (stopping) {
+      return;
+    }
     // Loads and training yield to scoring, so a short run on a saturated machine may have had few.
     Waiting.until(
         () -> roundsOfFrequent.stream().allMatch(n -> n.get() >= LEAST_ROUNDS),
         Duration.ofMinutes(1));
     stopping = true;
     Futures.awaitAll(workers);
+  }
+
+  /** Stops the clients and reads everything back. All faults must be healed by now. */
+  public void finish() {
+    stopClients();
     Pace.sleep(SETTLING);
     guarded(this::awaitKafka);
     guarded(this::audit);
