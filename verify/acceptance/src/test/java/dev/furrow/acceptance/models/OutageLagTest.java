@@ -86,7 +86,8 @@ class OutageLagTest {
   @Order(Integer.MAX_VALUE)
   @KnownBug(failsWith = "the gate after a second restart")
   void thatOutlastsARestart() {
-    aCandidateIsExcusedThoughTheHolderAnswered();
+    await().atMost(Duration.ofMinutes(1)).until(() -> score("gated").succeeded());
+    awaitGateRunOn(2);
     restart();
     await().atMost(Duration.ofMinutes(1)).until(() -> score("several").text().contains(EXCUSE));
 
