@@ -127,6 +127,22 @@ class ErasureReachTest {
   }
 
   @Test
+  void aRejectsMistypedYearDoesNotMarkItsKeyUntilThen() {
+    broker.createTopic("mistyped", 1);
+    send("mistyped", now(), row("fayq7x", now() + 60_000 * Times.DAY, "5"));
+    eraser.erase("fayq7x");
+
+    define("mistyped", fedBy("mistyped"));
+    awaitRead("mistyped");
+
+    assertGone("mistyped", "fayq7x");
+    String asOf = client.get("/v1/status").get("time").asString();
+    long pastMaxFuture = now() + 62 * Times.DAY;
+    assertThat(count("taps", "fayq7x", pastMaxFuture, asOf))
+        .isEqualTo(count("taps", "stranger", pastMaxFuture, asOf));
+  }
+
+  @Test
   void aRowThatIsOnItsWayFromTheTopicGoesToo() {
     broker.createTopic("racing", 1);
     define("racing", fedBy("racing"));

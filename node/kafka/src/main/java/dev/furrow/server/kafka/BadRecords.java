@@ -94,7 +94,7 @@ final class BadRecords {
     }
     countGood(record);
     Erasure erasure = context.destination().erased().findLast(mark.entity());
-    if (erasure != null && !outlives(erasure, mark, record)) {
+    if (erasure != null && !outlives(erasure, mark, record, now)) {
       return null;
     }
     Reject kept = erasure == null ? reject : reject.sentAfter(erasure.at());
@@ -114,17 +114,20 @@ final class BadRecords {
   }
 
   /** It is judged as its row would have been. */
-  private boolean outlives(Erasure erasure, RejectMark mark, ConsumerRecord<?, ?> record) {
+  private boolean outlives(
+      Erasure erasure, RejectMark mark, ConsumerRecord<?, ?> record, long now) {
     long dated = mark.row() == null ? mark.latest() : mark.row().time();
     // A later change may move a row that came since, however far back it is dated.
     if (mark.latest() <= erasure.at()
         || Math.max(dated, LogSampler.timeOf(record)) <= erasure.at()) {
       return false;
     }
+    long eventTime =
+        dated < LostTimes.lastDated(context.assignment().table(), now) ? dated : Times.NEVER;
     return feeds.of(mark.entity().hash(), record) instanceof ShardFeed feed
         && !context
             .destination()
-            .isTakenBy(erasure, record, dated, feed.watermark(record.partition()));
+            .isTakenBy(erasure, record, eventTime, feed.watermark(record.partition()));
   }
 
   /** Whether it may be meant for a stored row, which may have any time. */

@@ -25,6 +25,7 @@ record ErasedBacklog(Timeline timeline, Table table, TopicFacts watch) {
   /**
    * Returns true only once the values that lack the row are marked.
    *
+   * @param eventTime {@link Times#NEVER} if it can't be read, or lies too far ahead to be true
    * @param watermark its partition's, before it
    */
   boolean takes(Erasure erasure, ConsumerRecord<?, ?> record, long eventTime, long watermark) {
@@ -32,7 +33,8 @@ record ErasedBacklog(Timeline timeline, Table table, TopicFacts watch) {
         (timeline.catalog().cluster().level().isAtLeast(Level.V0_5) || wasRestored(erasure))
             && wasSentBefore(erasure, record, eventTime, watermark);
     if (isTaken) {
-      markLack(timeline, erasure, eventTime);
+      long latest = eventTime == Times.NEVER ? LostTimes.lastDated(table, erasure.at()) : eventTime;
+      markLack(timeline, erasure, latest);
     }
     return isTaken;
   }
