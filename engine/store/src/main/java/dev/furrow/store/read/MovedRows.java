@@ -11,6 +11,7 @@ import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,9 @@ public final class MovedRows {
     /** A batch has it there, or in a view may have, and the stream has it elsewhere. */
     FROM(0),
     /** The stream has moved it there, where a load may hide it. */
-    TO(1);
+    TO(1),
+    /** A view's row has left it, if the key that nobody has declared names a row. */
+    PERHAPS_FROM(2);
 
     /** The note's only field. */
     public final long cell;
@@ -42,11 +45,22 @@ public final class MovedRows {
 
   /** The greatest such event time in {@code [from, to)}, or {@link Times#BEGINNING}. */
   public long newest(Table table, EntityKey entity, long from, long to, Sight sight) {
-    return newest(table, entity, from, to, sight, sight.importsBy());
+    return newest(table, entity, from, to, sight, sight.importsBy(), _ -> false);
   }
 
-  /** The same by the notes up to an instant. Only in a source does an import bring its own. */
-  long newest(Table table, EntityKey entity, long from, long to, Sight sight, long notedBy) {
+  /**
+   * The same by the notes up to an instant. Only in a source does an import bring its own.
+   *
+   * @param hasAnotherRow whether some row that has not moved shares the identity at a time
+   */
+  long newest(
+      Table table,
+      EntityKey entity,
+      long from,
+      long to,
+      Sight sight,
+      long notedBy,
+      LongPredicate hasAnotherRow) {
     LoadIndex loads = table.loads(sight.loads());
     long newest = Times.BEGINNING;
     if (loads.withoutOwners() == null && !loads.hasPatches()) {
@@ -60,10 +74,13 @@ public final class MovedRows {
         long time = slice.block().time(row);
         if (time >= from && time > newest && slice.isLive(row)) {
           RowId id = RowId.of(slice.block().columns(), row);
+          long move = slice.block().value(0, row);
           boolean isStuck =
-              slice.block().value(0, row) == Move.FROM.cell
+              move != Move.TO.cell
                   ? loadOf(table, entity, time, id, sight) instanceof Long load
                       && load != LoadState.STREAMED
+                      && (!isPublishedSince(slice.acceptedAt(row), loads.find(load), sight)
+                          || (move == Move.FROM.cell && !hasAnotherRow.test(time)))
                   : isOwnedSinceBefore(slice.acceptedAt(row), time, loads, sight)
                       && loadOf(table, entity, time, id, sight) == null;
           newest = isStuck ? time : newest;
@@ -116,7 +133,7 @@ public final class MovedRows {
         long notedAt = slice.acceptedAt(row);
         if (time >= from
             && slice.isLive(row)
-            && slice.block().value(0, row) == Move.FROM.cell
+            && slice.block().value(0, row) != Move.TO.cell
             && table
                 .loads(sight.loads())
                 .ownersOf(time, sight.acceptedBy())
@@ -126,6 +143,10 @@ public final class MovedRows {
       }
     }
     return times;
+  }
+
+  private static boolean isPublishedSince(long movedAt, @Nullable LoadState batch, Sight sight) {
+    return batch != null && batch.publishedAt() > movedAt && batch.visibleAt(sight.acceptedBy());
   }
 
   /** A load that is published after a move has the last word. */

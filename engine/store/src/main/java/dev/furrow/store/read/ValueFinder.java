@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +76,9 @@ public final class ValueFinder {
     }
     if (!isInDoubt && table.has(Companion.MOVED)) {
       hasSoughtDeletions = true;
+      LongPredicate hasKey = time -> hasKeyAt(LongSet.of(time), table, entity, sight, onLongWork);
       isInDoubt =
-          doubts.newest(table, entity, timeOf(row), to, sight, sight.acceptedBy())
+          doubts.newest(table, entity, timeOf(row), to, sight, sight.acceptedBy(), hasKey)
                   != Times.BEGINNING
               || hasKeyAt(
                   doubts.left(table, entity, timeOf(row), to, sight),

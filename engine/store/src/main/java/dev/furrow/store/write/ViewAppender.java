@@ -240,7 +240,8 @@ final class ViewAppender {
       write.doubt(row, time);
     }
     // Neither has a say against a batch, which may have the row there, or own its new time.
-    write.note(Companion.MOVED, row, time, Move.FROM.cell);
+    Move from = record.provenance().role() == KeyRole.ROW ? Move.FROM : Move.PERHAPS_FROM;
+    write.note(Companion.MOVED, row, time, from.cell);
     if (record.equals(history.keyOf(record).standing.get(record.time()))) {
       write.note(Companion.MOVED, row, record.time(), Move.TO.cell);
     }

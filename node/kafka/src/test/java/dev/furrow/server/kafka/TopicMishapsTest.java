@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.furrow.core.Level;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.features.Status;
 import dev.furrow.features.Values;
@@ -270,6 +271,31 @@ class TopicMishapsTest {
     topic.send("first", row(1, DAY_AGO, 700), node.now());
     catchUp();
     assertThat(amount(1, node.now())).isEqualTo("700");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keyed_by_row: true,", ""})
+  void aLaterLoadEndsTheMarkAtATimeThatAnotherRowMayHave(String kafka) {
+    defineView("fixed_entity: true,", kafka);
+    topic.send("first", row(1, DAY_AGO, 700), node.now());
+    dateBackAndLoad(700);
+    assertThat(amount(1, node.now())).isEqualTo("700");
+  }
+
+  @Test
+  void aLoadOfAnOlderExportLeavesARowThatWasDatedBackMarked() {
+    defineView("fixed_entity: true,", "keyed_by_row: true,");
+    dateBackAndLoad(400);
+    assertThat(amount(1, node.now())).isEqualTo("marked");
+  }
+
+  private void dateBackAndLoad(long amount) {
+    topic.send("second", row(1, DAY_AGO, 400), node.now());
+    topic.send("second", row(1, DAY_AGO - Times.DAY, 400), node.now());
+    catchUp();
+    node.pass(3 * Times.SECOND);
+    node.load(new TimeRange(DAY_AGO, DAY_AGO + Times.HOUR), row(1, DAY_AGO, amount));
+    catchUp();
   }
 
   @Test
