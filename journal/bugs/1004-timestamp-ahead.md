@@ -10,4 +10,5 @@
 
 **Test.** That seed always runs.
 
-**Open.** If it is read only after that time, its timestamp still passes for the earliest. It then beats, unmarked, a version from another partition or a post that was accepted before the row's time. To doubt every such timestamp was not tried, and no test shows it.
+**Open.** If it is read only after that time, its timestamp still passes for the earliest. It then beats, unmarked, a version from another partition or a post that was accepted before the row's time. To doubt every such timestamp was not tried.
+`UndoneCorrectionsTest.aRecordDatedAheadAndReadAfterItsTimeUndoesNoPost` is expected to fail.

@@ -11,3 +11,4 @@
 **Tests.** `DatabaseModelTest` with `CONNECTOR_AND_IMPORTS` failed for 13 of 50 seeds without the fix.
 
 **Cost.** Each read of a view in which any row was dated back looks in `moved`. A batch's row has no key, so one that the topic never had at that time is still not tied to its later changes.
+`UndoneCorrectionsTest.aChangeDatesBackAnImportedRowThatTheTopicNeverHad` is expected to fail.

@@ -15,7 +15,7 @@ A recovery takes that catalog whole, and each shard's position from the survivor
 
 **What is left.**
 
-- A later catalog is refused if any shard lacks what was accepted by then, or it could show half a load. A store that flushed under it then still stops. A log with that catalog would strand the other shard: the rows are on no disk.
+- A later catalog is refused if any shard lacks what was accepted by then, or it could show half a load. A store that flushed under it then still stops. A log with that catalog would strand the other shard: the rows are on no disk. `SalvageTest.aShardThatFlushedUnderSuchACatalogGoesOn` is expected to fail.
 - The disk can't tell an entry that the others acknowledged from one that they refused in an epoch which it never heard of. Both are kept, under the recovery's gap.
 - In a larger cluster other copies survive and may disagree, so it still goes by the log.
 - A store that comes from a peer can be ahead of the feed for a moment. A definition in that moment, with both other disks lost in it, is not covered.

@@ -15,4 +15,5 @@
 
 **Cost,** not timed. Each record carries a provenance to every copy. On disk a postmark takes no bits while its entity's are the same. A topic that is not keyed by entity pays a look-up for each record, as does a restarted copy until it has passed what was written before.
 
-**Limit.** A version accepted over two days ago has no say, since it may be in the archive. That takes a partition which is two days behind another.
+**Limit.** A version accepted over two days ago has no say, since it may be in the archive. That takes a partition which is two days behind another, or behind a post. Nor has one that was posted before the source had a topic.
+In `UndoneCorrectionsTest`, `aPlainSourcesBacklogOfThreeDaysUndoesNoPost` and `theBacklogOfATopicThatAPlainSourceGainsUndoesNoPost` are expected to fail.

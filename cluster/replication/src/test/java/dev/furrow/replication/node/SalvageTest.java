@@ -13,6 +13,7 @@ import dev.furrow.replication.simulation.Events;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -155,6 +156,32 @@ class SalvageTest {
     assertThat(cluster.catalog().placement(0).epochs())
         .noneMatch(epoch -> epoch.primary().equals("b"));
     assertEveryCopyGoesOnWithAllRows();
+  }
+
+  @Test
+  @KnownBug(failsWith = "a is stopping")
+  void aShardThatFlushedUnderSuchACatalogGoesOn() throws IOException {
+    cluster.close();
+    cluster = new HostCluster(folder.resolve("two shards"));
+    cluster.found(2, 3, "a", "b", "c");
+    cluster.makePrimary(0, "b");
+    log = cluster.snapshot();
+    Futures.await(cluster.host("b").write(1, next()));
+    assertThat(store("a", 1).hasStreamedRows(TABLE)).isTrue();
+    cluster.stop("a");
+    write("b"); // Shard 0's rows, which a never gets.
+    cluster.commit(new Command.Note("later", "", "", null));
+    cluster.stopAll();
+    cluster.start("a");
+    Futures.await(store("a", 1).flush());
+
+    recover();
+
+    cluster.start("b");
+    cluster.start("c");
+    cluster.makePrimary(1, "b");
+    Futures.await(cluster.host("b").write(1, next()));
+    assertThat(store("a", 1).position()).as("writes in the last disk's copy").isEqualTo(2);
   }
 
   @Test

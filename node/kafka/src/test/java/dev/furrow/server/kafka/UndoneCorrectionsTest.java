@@ -1,0 +1,157 @@
+package dev.furrow.server.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.Level;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.features.Status;
+import dev.furrow.features.Values;
+import dev.furrow.testing.KnownBug;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Corrections that an older version beats, unlike those of {@link TopicMishapsTest}. */
+class UndoneCorrectionsTest {
+  private static final long DAY_AGO = OneShardNode.START - Times.DAY;
+  private static final String TABLE =
+      "team: t, entity: borrower, time: at, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z, %s kafka: {%s brokers: \"localhost:1\", topic: changes}";
+
+  private final ModelTopic topic = new ModelTopic();
+  private OneShardNode node;
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    node = new OneShardNode(folder, topic, new Random(1), Level.NEWEST);
+  }
+
+  @AfterEach
+  void close() {
+    node.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "source", "", "keyed_by_row: true,"})
+  @KnownBug(failsWith = "amount that was posted ahead")
+  void aRecordDatedAheadAndReadAfterItsTimeUndoesNoPost(String table) {
+    define(table);
+    long ahead = OneShardNode.START + 30 * Times.MINUTE;
+    topic.send("1", row(1, ahead, 9000), ahead);
+    node.pass(Times.MINUTE);
+    node.post(row(1, ahead, 7));
+    node.pass(Times.HOUR);
+    catchUp();
+    assertThat(amount(1, node.now())).as("amount that was posted ahead").isIn("7", "marked");
+  }
+
+  @Test
+  @KnownBug(failsWith = "amount that was posted three days ago")
+  void aPlainSourcesBacklogOfThreeDaysUndoesNoPost() {
+    defineSource("");
+    send(1, DAY_AGO, 9000);
+    node.pass(Times.MINUTE);
+    node.post(row(1, DAY_AGO, 7));
+    node.pass(3 * Times.DAY);
+    catchUp();
+    assertThat(amount(1, node.now()))
+        .as("amount that was posted three days ago")
+        .isIn("7", "marked");
+  }
+
+  @Test
+  @KnownBug(failsWith = "amount that was posted before the topic")
+  void theBacklogOfATopicThatAPlainSourceGainsUndoesNoPost() {
+    node.define(
+        """
+        sources: [{name: payments, team: t, entity: borrower, id: id, time: at, fields: {amount: long},
+                   feed: stream, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z}]
+        """);
+    send(1, DAY_AGO, 9000);
+    node.pass(Times.MINUTE);
+    node.post(row(1, DAY_AGO, 7));
+    node.pass(Times.MINUTE);
+    defineSource("");
+    catchUp();
+    assertThat(amount(1, node.now()))
+        .as("amount that was posted before the topic")
+        .isIn("7", "marked");
+  }
+
+  @Test
+  @KnownBug(failsWith = "amount of the imported row")
+  void aChangeDatesBackAnImportedRowThatTheTopicNeverHad() {
+    defineView("fixed_entity: true,", "keyed_by_row: true,");
+    send(2, DAY_AGO, 9000);
+    catchUp();
+    node.publish(
+        LoadState.Kind.IMPORT,
+        new TimeRange(DAY_AGO, OneShardNode.START),
+        List.of(row(1, DAY_AGO, 9000), row(2, DAY_AGO, 9000)));
+    node.pass(Times.MINUTE);
+    LongStream.of(1, 2).forEach(borrower -> send(borrower, DAY_AGO - Times.DAY, 7));
+    catchUp();
+    assertThat(amount(2, node.now())).as("a row that the topic had").isIn("7", "marked");
+    assertThat(amount(1, node.now())).as("amount of the imported row").isIn("7", "marked");
+  }
+
+  private void define(String sourceOrViewsKafka) {
+    if (sourceOrViewsKafka.equals("source")) {
+      defineSource("fixed_entity: true,");
+    } else if (sourceOrViewsKafka.equals("plain")) {
+      defineSource("");
+    } else {
+      defineView(sourceOrViewsKafka);
+    }
+  }
+
+  private void defineSource(String lines) {
+    defineSource(lines, "");
+  }
+
+  private void defineSource(String lines, String kafka) {
+    node.define(
+        """
+        sources: [{name: payments, id: id, fields: {amount: long}, %s}]
+        views: [{name: shown, version: 1, team: t, source: payments, features: {amount: {agg: sum, of: amount, window: 30d}}}]
+        """
+            .formatted(TABLE.formatted(lines, kafka)));
+  }
+
+  private void defineView(String kafka) {
+    defineView("", kafka);
+  }
+
+  private void defineView(String lines, String kafka) {
+    node.define(
+        "views: [{name: shown, version: 1, feed: stream, features: {amount: long}, %s}]"
+            .formatted(TABLE.formatted(lines, kafka)));
+  }
+
+  private static String row(long borrower, long time, long amount) {
+    return Debezium.json(new Debezium.Tuple(1, borrower, time, amount), Debezium.Flaw.NONE);
+  }
+
+  private void send(long borrower, long time, long amount) {
+    topic.send("" + borrower, row(borrower, time, amount), node.now());
+  }
+
+  private void catchUp() {
+    assertThat(node.read(500)).isTrue();
+  }
+
+  private String amount(long borrower, long time) {
+    Values values = node.values(List.of("shown@v1:amount"), borrower, time, node.now());
+    return values.isDegraded(0) || values.status(0) == Status.NOT_AVAILABLE
+        ? "marked"
+        : "" + values.boxed(0);
+  }
+}
