@@ -15,6 +15,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -218,6 +222,50 @@ class HeavyRequestsTest {
             answer ->
                 assertThat(answer.orThrow().json().findValuesAsString("value"))
                     .containsExactly("p0".repeat(30_000), "p1".repeat(30_000), "2"));
+  }
+
+  @Test
+  void aFewLookupsOfLongTextsAreNoCrowd() {
+    int entities = 40;
+    int agos = 12;
+    String text = "y".repeat(3_000);
+    Object note = Map.of("borrower", 4, "at", "2021-01-01T00:00:00Z", "text", text);
+    owner.client().write("notes@v1", Body.json(List.of(note)));
+    Object lookup =
+        Map.of(
+            "features",
+            IntStream.rangeClosed(1, agos).mapToObj("notes:text ago %dd"::formatted).toList(),
+            "full_feature_names",
+            true,
+            "entities",
+            Map.of("borrower", Collections.nCopies(entities, 4)));
+    URI node = URI.create(CLUSTER.nodes().urls().getFirst());
+    Request patient = post("/get-online-features", lookup).onlyTo(node);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> owner.client().send(patient).text().contains(text));
+    HttpRequest once =
+        HttpRequest.newBuilder(node.resolve(patient.path()))
+            .header("Authorization", "Bearer " + CLUSTER.nodes().token())
+            .POST(BodyPublishers.ofByteArray(Body.json(lookup).bytes()))
+            .build();
+
+    // Unlike ours, this client does not try again.
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      for (int round = 0; round < 8; round++) {
+        var calls = Stream.generate(() -> http.sendAsync(once, BodyHandlers.ofString())).limit(3);
+        for (var call : calls.toList()) {
+          String answer = call.join().body().replace(text, "#");
+
+          // A slow machine may shed any request.
+          if (!answer.contains("has had its share")) {
+            assertThat(answer.chars().filter(c -> c == '#').count())
+                .as("%.200s", answer)
+                .isEqualTo((long) agos * entities);
+          }
+        }
+      }
+    }
   }
 
   @Test

@@ -3,6 +3,9 @@ package dev.furrow.server.scheduling;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -12,6 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Room {
   private static final int HELD_FOR_EACH_FREE = 3;
   private static final Duration POLL = Duration.ofMillis(5);
+  private static final Executor AT_NEXT_POLL =
+      CompletableFuture.delayedExecutor(POLL.toNanos(), TimeUnit.NANOSECONDS);
 
   private final long limit;
   private final String refusal;
@@ -55,6 +60,26 @@ public final class Room {
       }
     }
     return share;
+  }
+
+  /** The same for a thread that must not wait. */
+  public CompletableFuture<Share> takeWhenFree(Ticket ticket, long bytes, Duration patience) {
+    CompletableFuture<Share> granted = new CompletableFuture<>();
+    poll(ticket, bytes, System.nanoTime() + patience.toNanos(), granted);
+    return granted;
+  }
+
+  private void poll(Ticket ticket, long bytes, long deadline, CompletableFuture<Share> granted) {
+    Share share = shareFor(ticket.team());
+    if (ticket.whyEnded() instanceof FurrowException ended) {
+      granted.completeExceptionally(ended);
+    } else if (share.tryGrowTo(bytes)) {
+      granted.complete(share);
+    } else if (System.nanoTime() - deadline > 0) {
+      granted.completeExceptionally(new FurrowException(ErrorCode.OVERLOADED, refusal));
+    } else {
+      AT_NEXT_POLL.execute(() -> poll(ticket, bytes, deadline, granted));
+    }
   }
 
   /** One request's part. */

@@ -78,6 +78,7 @@ public final class Gatherer {
   /** The texts that the parts of a request may bring at once, in equal shares. */
   private static final long SHORT_TEXT_BYTES = 32 << 10;
 
+  private static final Duration ROOM_WAIT = Duration.ofSeconds(5);
   private static final Duration CATCH_UP_WAIT = Duration.ofMillis(50);
 
   private final Timeline timeline;
@@ -130,11 +131,18 @@ public final class Gatherer {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** Stops at the part with which the request has more text than it may. */
+  /** It waits for room, since one lookup alone makes more requests at once than fit. */
   private CompletableFuture<Others> gatherInTurn(
       Plan plan, List<Ask> ask, Order order, Ticket ticket) {
-    Room.Share memory = longTexts.shareFor(ticket.team());
-    memory.growTo(Values.MAX_TEXT_LENGTH);
+    return longTexts
+        .takeWhenFree(ticket, Values.MAX_TEXT_LENGTH, ROOM_WAIT)
+        .thenCompose(
+            memory -> readInTurn(plan, ask, order, ticket).whenComplete((_, _) -> memory.close()));
+  }
+
+  /** Stops at the part with which the request has more text than it may. */
+  private CompletableFuture<Others> readInTurn(
+      Plan plan, List<Ask> ask, Order order, Ticket ticket) {
     List<Column> columns = new ArrayList<>();
     CompletableFuture<Long> textLength = CompletableFuture.completedFuture(0L);
     for (PlanPart part : plan.parts()) {
@@ -156,7 +164,7 @@ public final class Gatherer {
                         });
               });
     }
-    return textLength.thenApply(_ -> join(plan, columns, 0)).whenComplete((_, _) -> memory.close());
+    return textLength.thenApply(_ -> join(plan, columns, 0));
   }
 
   /** The same for a live score that a caller waits for. */
