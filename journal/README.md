@@ -535,3 +535,12 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [1130](bugs/1130-flapping-node-excuses-a-dead-feed.md) | While one node kept failing, a monitor passed a version that refused everything |
 | [1131](bugs/1131-outage-blames-sound-versions.md) | The lag after an outage still counted against sound versions |
 | [1132](bugs/1132-holder-without-a-username.md) | An author approved her version with a second token |
+| [1133](bugs/1133-old-leader-drops-a-holder.md) | During an upgrade, a token was made without its holder |
+| [1140](bugs/1140-recovery-takes-an-older-catalog.md) | A recovery put an older catalog in place of its own log's |
+| [1141](bugs/1141-kept-catalog-is-seconds-old.md) | A node put off writing its catalog for seconds |
+| [1142](bugs/1142-confirmation-passes-a-damaged-archive.md) | A recovery was confirmed in silence from a damaged archive |
+| [1143](bugs/1143-repeated-erasure-takes-later-rows.md) | A repeated erasure takes the rows of a key that had come back |
+| [1150](bugs/1150-longer-window-reports-losses.md) | A longer restore window made the scrub report pruned objects as lost |
+| [1160](bugs/1160-mistyped-year-marks-key-for-good.md) | A mistyped year marked a returned key for good |
+| [1161](bugs/1161-load-never-ends-a-views-mark.md) | A load never ended the mark of a view's row that was dated back |
+| [1162](bugs/1162-load-ahead-of-its-stream-stays-marked.md) | The guide's cure left a missed change marked |

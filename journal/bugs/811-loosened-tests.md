@@ -20,3 +20,4 @@ A second reader (a model) found these.
 | `GapCheck` | It took the mark past a gap on the audit log's word, and never required it. | The log counts only within what the workload loaded and closed. From the load to the close the mark is required, and a marked answer must lack no row. |
 | The workload's `Losses` | It closed a gap right after its load, which would have hidden a load that ended no refusal. | It closes 8 s later, and watches for 4 s more. |
 | `FurrowClientTest.aChangeLeavesAFrozenNode` | Its client had already asked for the time. | `soDoANewClientsChanges` has the new client too. |
+| `UnpurgedTwinTest` | 20 seeds of five entities, a fifth of them judged against a table with no retention | 32 seeds of eight, half of them so judged |

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * cluster without a retention.
  */
 class UnpurgedTwinTest {
-  private static final int ENTITIES = 5;
+  private static final int ENTITIES = 8;
   private static final String VIEW = "bureau@v1";
   private static final String SOURCE = "taps";
   private static final String GONE = "gone";
@@ -55,7 +55,7 @@ class UnpurgedTwinTest {
 
   static IntStream seeds() {
     return IntStream.rangeClosed(
-        Integer.getInteger("furrow.firstSeed", 1), Integer.getInteger("furrow.seeds", 20));
+        Integer.getInteger("furrow.firstSeed", 1), Integer.getInteger("furrow.seeds", 32));
   }
 
   @ParameterizedTest
@@ -67,7 +67,7 @@ class UnpurgedTwinTest {
     late = new Shard(folder.resolve("late"));
     whole = new Shard(folder.resolve("whole"));
     each(UnpurgedTwinTest::define);
-    boolean sparesExpired = seed % 5 == 0;
+    boolean sparesExpired = seed % 2 == 0;
     String table = seed % 3 == 0 ? SOURCE : VIEW;
 
     for (int horizon : List.of(8, 6, 6, 3)) {

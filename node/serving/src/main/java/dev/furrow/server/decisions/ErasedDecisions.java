@@ -24,7 +24,8 @@ public final class ErasedDecisions {
   private final boolean isByType;
 
   public ErasedDecisions(Catalog catalog) {
-    this(catalog, Times.NEVER, catalog.cluster().level().isAtLeast(Level.V0_5));
+    this(
+        catalog, Times.NEVER, catalog.created() && catalog.cluster().level().isAtLeast(Level.V0_5));
   }
 
   /** What one purge takes, which is the same on every copy. */
