@@ -544,3 +544,4 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [1160](bugs/1160-mistyped-year-marks-key-for-good.md) | A mistyped year marked a returned key for good |
 | [1161](bugs/1161-load-never-ends-a-views-mark.md) | A load never ended the mark of a view's row that was dated back |
 | [1162](bugs/1162-load-ahead-of-its-stream-stays-marked.md) | The guide's cure left a missed change marked |
+| [1170](bugs/1170-one-lookup-of-texts-is-a-crowd.md) | One Feast lookup of texts got 429 on an idle cluster |
