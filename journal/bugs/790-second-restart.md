@@ -18,4 +18,6 @@ A closed port proves nothing, since a firewall gives the same. Nor does the iden
 
 **Tests.** `SecondRestartTest`. Its last case is the second history.
 
-**Cost.** One call at a planned stop, of up to 300 ms. It takes level 5.
+**The first fix failed one time in three.** A leader took as keeper any voter that had confirmed an entry in the last 1.5 s, even one that had just gone down. Now the keeper is the first to answer. CI found it.
+
+**Cost.** Two calls at a planned stop, of up to 1 s each if nobody answers. It takes level 5.

@@ -464,7 +464,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   /** Takes no more part in the registry, and tells another member so. Call before hanging up. */
   public void takeLeave() {
     if (catalog().created() && catalog().cluster().level().isAtLeast(Level.V0_5)) {
-      member.takeLeave(locator.leader());
+      member.takeLeave();
     }
   }
 

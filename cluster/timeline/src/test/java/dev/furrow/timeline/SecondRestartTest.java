@@ -2,6 +2,7 @@ package dev.furrow.timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.timeline.recovery.Voter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,6 +39,21 @@ class SecondRestartTest {
 
       assertThat(cluster.start(name).awaitCurrent().notes()).contains("before " + leads);
     }
+  }
+
+  @Test
+  void aLeaderTakesLeaveOfTheMemberThatIsUpAndNotOfOneThatJustWentDown() {
+    TestNode leader = cluster.leader();
+    leader.noteInTheEnd("with all three");
+    cluster.stop(
+        Voter.nodesOf(leader.timeline.voters()).stream()
+            .filter(name -> !name.equals(leader.name))
+            .findFirst()
+            .orElseThrow());
+
+    stopAsPlanned(leader.name);
+
+    assertThat(cluster.start(leader.name).awaitCurrent().notes()).contains("with all three");
   }
 
   @Test

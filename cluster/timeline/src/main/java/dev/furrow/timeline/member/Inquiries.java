@@ -1,6 +1,5 @@
 package dev.furrow.timeline.member;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -102,19 +101,27 @@ final class Inquiries {
 
   /** How many of these voters say that they are past their gates. */
   long countPastTheirGates(List<Voter> voters) {
-    Map<Voter, CompletableFuture<byte[]>> calls = new HashMap<>();
-    for (Voter voter : voters) {
-      calls.put(
-          voter, node.peers().call(voter.node(), Messages.PAST_GATE, Transport.EMPTY, TIMEOUT));
-    }
-    return voters.stream()
-        .filter(
-            voter -> {
-              byte[] bytes =
-                  requireNonNull(calls.get(voter)).exceptionally(_ -> Transport.EMPTY).join();
-              return bytes.length > 0 && Messages.decode(bytes, Voter.class).equals(voter);
-            })
+    return voters.stream().map(this::isPastItsGate).toList().stream()
+        .filter(CompletableFuture::join)
         .count();
+  }
+
+  /** The first of these voters to say so, if any does. */
+  @Nullable Voter firstPastItsGate(List<Voter> voters) {
+    CompletableFuture<@Nullable Voter> first = new CompletableFuture<>();
+    CompletableFuture<?>[] calls =
+        voters.stream()
+            .map(voter -> isPastItsGate(voter).thenApply(past -> past && first.complete(voter)))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> first.complete(null));
+    return first.join();
+  }
+
+  private CompletableFuture<Boolean> isPastItsGate(Voter voter) {
+    return node.peers()
+        .call(voter.node(), Messages.PAST_GATE, Transport.EMPTY, TIMEOUT)
+        .exceptionally(_ -> Transport.EMPTY)
+        .thenApply(bytes -> bytes.length > 0 && Messages.decode(bytes, Voter.class).equals(voter));
   }
 
   private Answer read(byte[] bytes) {

@@ -42,7 +42,7 @@ public final class Member implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final Duration STEP = Duration.ofMillis(100);
   private static final Duration RESTING_STEP = Duration.ofSeconds(1);
-  private static final Duration TO_TAKE_LEAVE = Duration.ofMillis(300);
+  private static final Duration TO_TAKE_LEAVE = Duration.ofSeconds(1);
   private static final int STUCK_STEPS = 5;
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long COMPLAINT_NANOS = Duration.ofSeconds(10).toNanos();
@@ -140,29 +140,27 @@ public final class Member implements AutoCloseable {
     loop.repeat(this::step);
   }
 
-  /**
-   * Falls silent for good, and leaves a {@link Farewell} with a member that it is in touch with.
-   */
-  public void takeLeave(@Nullable String leader) {
+  /** Falls silent for good, and leaves a {@link Farewell} with a member that is up. */
+  public void takeLeave() {
     if (!(replica instanceof RegistryReplica running)) {
       return;
     }
-    fence.seal();
     RaftGroup group = running.group();
+    // There is no second try, since a call that fails may have arrived.
+    Voter keeper =
+        inquiries.firstPastItsGate(
+            group.voters().stream().filter(voter -> !voter.equals(group.self())).toList());
+    fence.seal();
     Standing last = group.standing();
     // One that is still catching up on an old disk does not know what it has promised.
-    if (group.gate().admitsLeader(last.term()) && group.gate().admitsPreVote(last.last())) {
+    if (keeper != null
+        && group.gate().admitsLeader(last.term())
+        && group.gate().admitsPreVote(last.last())) {
       byte[] farewell = Messages.encode(new Farewell(group.self(), node.process(), last));
-      last.voters().stream()
-          .filter(voter -> !voter.equals(group.self()))
-          .filter(voter -> voter.node().equals(leader) || group.takesPart(voter))
-          .findFirst()
-          .ifPresent(
-              keeper ->
-                  node.peers()
-                      .call(keeper.node(), Messages.FAREWELL, farewell, TO_TAKE_LEAVE)
-                      .exceptionally(_ -> Transport.EMPTY)
-                      .join());
+      node.peers()
+          .call(keeper.node(), Messages.FAREWELL, farewell, TO_TAKE_LEAVE)
+          .exceptionally(_ -> Transport.EMPTY)
+          .join();
     }
   }
 

@@ -2,13 +2,18 @@ package dev.furrow.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.scheduling.Ticket;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -45,32 +50,53 @@ class WorkersTest {
     assertNoMoreBeginWithin(Duration.ofMinutes(1));
   }
 
+  /** A read that sleeps rightly gives up its core, and the JVM's own locks can put one to sleep. */
   private static void assertNoMoreBeginWithin(Duration watch) throws InterruptedException {
+    for (int trial = 1; !isWatchedWithoutASleep(watch); trial++) {
+      assertThat(trial).as("more threads than cores, in every trial").isLessThan(3);
+    }
+  }
+
+  private static boolean isWatchedWithoutASleep(Duration watch) throws InterruptedException {
     // The pools grow no further.
     int cores = Math.min(64, Runtime.getRuntime().availableProcessors());
     Ticket ticket = Ticket.forChange(new Accounts(new SimpleMeterRegistry()).ofTeam("busy"));
-    CountDownLatch begun = new CountDownLatch(cores + 1);
+    Semaphore begun = new Semaphore(0);
     AtomicBoolean over = new AtomicBoolean();
+    Queue<Path> threads = new ConcurrentLinkedQueue<>();
     Runnable read =
         () -> {
-          begun.countDown();
+          threads.add(assertDoesNotThrow(() -> Path.of("/proc/thread-self/status").toRealPath()));
+          begun.release();
           while (!over.get()) {
             Thread.onSpinWait();
           }
         };
     try (Workers workers = new Workers()) {
-      for (int i = 0; i <= cores; i++) {
+      for (int i = 0; i < cores; i++) {
         workers.interactive().execute(ticket, read);
       }
+      assertThat(begun.tryAcquire(cores, 1, TimeUnit.MINUTES)).isTrue();
+      List<Path> computing = List.copyOf(threads);
+      List<String> sleeps = sleepsOf(computing);
+      workers.interactive().execute(ticket, read);
 
-      await().until(() -> begun.getCount() <= 1);
-      assertThat(begun.await(watch.toSeconds(), TimeUnit.SECONDS))
-          .as("more threads than cores")
-          .isFalse();
+      if (begun.tryAcquire(watch.toSeconds(), TimeUnit.SECONDS)) {
+        assertThat(sleepsOf(computing)).as("more threads than cores").isNotEqualTo(sleeps);
+        return false;
+      }
       over.set(true);
-      assertThat(begun.await(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(begun.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+      return true;
     } finally {
       over.set(true);
     }
+  }
+
+  private static List<String> sleepsOf(List<Path> threads) {
+    return threads.stream()
+        .flatMap(status -> assertDoesNotThrow(() -> Files.readAllLines(status)).stream())
+        .filter(line -> line.startsWith("voluntary_ctxt_switches"))
+        .toList();
   }
 }
