@@ -4,8 +4,11 @@ import static dev.furrow.timeline.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.furrow.timeline.leader.RegistryReplica;
+import dev.furrow.timeline.threads.Loop;
 import dev.furrow.timeline.wire.Messages;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,6 +16,29 @@ import org.junit.jupiter.api.io.TempDir;
 /** Leaders that are up, and can't do their job or misjudge who else is. */
 class UnfitLeaderTest {
   @TempDir Path root;
+
+  @Test
+  void aLeaderWhoseRegistryThreadHangsGivesWay() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode hung = cluster.leader();
+      var replica =
+          (RegistryReplica) assertThat(hung.timeline).extracting("member.replica").actual();
+      Loop thread = (Loop) assertThat(replica).extracting("loop").actual();
+      CompletableFuture<Void> release = new CompletableFuture<>();
+      try {
+        thread.execute(release::join);
+        await("another leader")
+            .atMost(PATIENCE)
+            .until(() -> cluster.nodesBut(hung).stream().anyMatch(one -> one.timeline.isLeader()));
+        cluster.nodesBut(hung).getFirst().noteInTheEnd("without it");
+        await().atMost(PATIENCE).until(() -> !hung.timeline.isLeader() && hung.isCurrent());
+      } finally {
+        release.complete(null);
+      }
+      cluster.awaitOpenGates();
+    }
+  }
 
   @Test
   void aLeaderThatNobodyCanConnectToGivesWay() throws Exception {

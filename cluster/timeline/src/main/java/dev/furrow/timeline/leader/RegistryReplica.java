@@ -47,6 +47,7 @@ public final class RegistryReplica implements Closeable {
   private final Supplier<@Nullable Survival> survival;
   private final RegistryState state;
   private final RaftGroup group;
+  private final HangWatch hangs;
   private final Map<String, Testimony> witnesses = new ConcurrentHashMap<>();
   private volatile @Nullable Dispute dispute;
   private volatile boolean opened;
@@ -71,8 +72,10 @@ public final class RegistryReplica implements Closeable {
       throw e;
     }
     opened = true;
+    hangs = new HangWatch(group);
     loop.repeat(
         () -> {
+          hangs.noteStep();
           Leader leading = checkRole();
           if (leading != null) {
             leading.step();
@@ -90,8 +93,9 @@ public final class RegistryReplica implements Closeable {
     return group;
   }
 
+  /** Raft is asked too, since a thread that hangs never hears that its term is over. */
   public boolean isLeader() {
-    return leader != null;
+    return leader != null && group.isElected();
   }
 
   /** Takes what nodes said while the gate was shut. It leads only with all of those entries. */
@@ -242,6 +246,7 @@ public final class RegistryReplica implements Closeable {
   @Override
   public void close() throws IOException {
     opened = false;
+    hangs.close();
     try {
       group.close();
     } finally {
