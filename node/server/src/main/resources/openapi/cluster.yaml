@@ -60,6 +60,10 @@ paths:
                     type: array
                     description: The monitors whose last run gave no results.
                     items: {type: object, required: [monitor, problem], properties: {monitor: {type: string}, problem: {type: string}}}
+                  job_problems:
+                    type: array
+                    description: The jobs that were under way when a node crashed, in the last two hours.
+                    items: {type: object, required: [job, problem], properties: {job: {type: string}, problem: {type: string}}}
                   field_problems:
                     type: array
                     description: The fields that rows may leave out, and that no row has had.

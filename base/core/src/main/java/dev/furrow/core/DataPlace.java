@@ -18,6 +18,8 @@ public enum DataPlace {
   ARCHIVE_SCRATCH("archive-scratch"),
   LOGGING_DECISIONS("logging-decisions"),
   CLEAN_STOPS("clean-stops"),
+  CRASHED("crashed"),
+  JOBS("jobs"),
   UNSTORED_DECISIONS("unstored-decisions"),
   UNSTORED_DISCLOSURES("unstored-disclosures"),
   RECENT_CALLS("recent-calls"),

@@ -3,6 +3,7 @@ package dev.furrow.cli;
 import static dev.furrow.client.Request.escape;
 
 import dev.furrow.local.NodeJvm;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,7 @@ final class NodeCommand extends Subcommand implements Runnable {
     }
     List<String> arguments = new ArrayList<>(List.of("node"));
     arguments.addAll(givenOptions());
-    Exec.replaceThisProcess(NodeJvm.command(arguments));
+    Exec.replaceThisProcess(NodeJvm.command(Path.of(data), arguments));
   }
 
   @Command(name = "drain", description = "Move every shard off a node, which keeps running.")

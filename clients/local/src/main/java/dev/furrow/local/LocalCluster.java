@@ -338,7 +338,8 @@ public final class LocalCluster {
     if (builds.get(node.name()) instanceof Path lib) {
       options.add(Program.fromBuild(lib));
     }
-    List<String> command = NodeJvm.command(file.nodes().size(), options, arguments);
+    List<String> command =
+        NodeJvm.command(file.nodes().size(), Path.of(node.dataDir()), options, arguments);
     Daemon process = Daemon.start(command, Path.of(node.log()));
     childrenByTag.put(process.tag(), process);
     return process;

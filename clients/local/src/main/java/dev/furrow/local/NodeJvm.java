@@ -1,8 +1,12 @@
 package dev.furrow.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.management.OperatingSystemMXBean;
+import dev.furrow.core.DataPlace;
 import dev.furrow.core.FurrowException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,17 +31,19 @@ public final class NodeJvm {
   private NodeJvm() {}
 
   /** The command that runs a node which has this machine, or container, to itself. */
-  public static List<String> command(List<String> arguments) {
-    return command(1, keepingItsHeap(memoryMib(1)), arguments);
+  public static List<String> command(Path dataFolder, List<String> arguments) {
+    return command(1, dataFolder, keepingItsHeap(memoryMib(1)), arguments);
   }
 
   /**
    * The command that runs a node as one of {@code nodesOnMachine} that share this machine equally.
    * The given options override the defaults, and those in {@code FURROW_NODE_JAVA_OPTS} both.
    */
-  static List<String> command(int nodesOnMachine, List<String> jvmOptions, List<String> arguments) {
+  static List<String> command(
+      int nodesOnMachine, Path dataFolder, List<String> jvmOptions, List<String> arguments) {
     int cores = Runtime.getRuntime().availableProcessors() / nodesOnMachine;
-    List<String> options = new ArrayList<>(jvmOptions);
+    List<String> options = new ArrayList<>(markingCrashes(dataFolder));
+    options.addAll(jvmOptions);
     Pattern.compile("\\s+")
         .splitAsStream(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))
         .filter(option -> !option.isEmpty())
@@ -46,7 +52,22 @@ public final class NodeJvm {
         options(memoryMib(nodesOnMachine), cores, options), MAIN_CLASS, arguments);
   }
 
-  /** The options that {@link #command(List)} would choose on a machine of this size. */
+  /**
+   * No Java code runs once the JVM has failed or run out of memory, so a shell leaves the mark that
+   * tells these from a kill.
+   */
+  static List<String> markingCrashes(Path dataFolder) {
+    StringBuilder path = new StringBuilder();
+    // The JVM and the shell each give some characters a meaning.
+    for (byte one : DataPlace.CRASHED.in(dataFolder).toAbsolutePath().toString().getBytes(UTF_8)) {
+      boolean isPlain = one == '/' || (one > 0 && Character.isLetterOrDigit(one));
+      path.append(isPlain ? Character.toString(one) : "\\%03o".formatted(one & 0xff));
+    }
+    String mark = ": >\"$(printf '" + path + "')\"";
+    return List.of("-XX:OnOutOfMemoryError=" + mark, "-XX:OnError=" + mark);
+  }
+
+  /** The options that {@link #command(Path, List)} would choose on a machine of this size. */
   public static List<String> asIfAlone(long memoryMib, int cores) {
     // The collector is left open, so that FURROW_NODE_JAVA_OPTS can still choose another.
     return options(memoryMib, cores, keepingItsHeap(memoryMib)).stream()

@@ -83,6 +83,9 @@ import dev.furrow.server.purge.PurgeCoordinator;
 import dev.furrow.server.purge.RequestTraces;
 import dev.furrow.server.rehearsal.Rehearsals;
 import dev.furrow.server.scheduling.Accounts;
+import dev.furrow.server.scheduling.CrashGuard;
+import dev.furrow.server.scheduling.CrashNews;
+import dev.furrow.server.scheduling.Job;
 import dev.furrow.server.scoresets.ScoreSetRoutes;
 import dev.furrow.server.serving.CacheWarming;
 import dev.furrow.server.serving.Evaluators;
@@ -154,8 +157,11 @@ final class Node implements AutoCloseable {
     this.self = self;
     this.dataFolder = dataFolder;
     own(DataFolder.claim(dataFolder, self));
+    CrashGuard guard = CrashGuard.OF_PROCESS;
+    guard.open(dataFolder);
     transport = own(new NettyTransport(self));
     timeline = own(new NodeTimeline(self, transport, settings));
+    own(new CrashNews(transport, timeline));
     archive = own(new NodeArchive(timeline::catalog, dataFolder));
     Checkpoints checkpoints = new Checkpoints(timeline::catalog);
     Runtime machine = Runtime.getRuntime();
@@ -174,6 +180,8 @@ final class Node implements AutoCloseable {
             Duration.ofMinutes(5),
             shard -> PeerFiles.anyServes(shard, transport, timeline));
     storage.useArchive(archive.cache());
+    List<Job> merges = List.of(Job.named("merges"));
+    storage.guardMerges(() -> guard.whyPaused(merges) == null, merge -> guard.run(merges, merge));
     FedCatalog fed = own(new FedCatalog(dataFolder));
     storage.beforeManifestsChange(fed::keep);
     shards =

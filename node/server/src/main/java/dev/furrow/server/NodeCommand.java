@@ -10,6 +10,7 @@ import dev.furrow.net.ClusterIdentity;
 import dev.furrow.net.ClusterIdentity.Founder;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.NodeAddress;
+import dev.furrow.server.scheduling.CrashGuard;
 import dev.furrow.server.scheduling.SharedPools;
 import dev.furrow.server.simulation.SimulatedClock;
 import dev.furrow.timeline.TimelineSettings;
@@ -77,6 +78,7 @@ final class NodeCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
           LoggerFactory.getLogger(Node.class).error("Thread {} died", thread.getName(), failure);
+          CrashGuard.OF_PROCESS.markCrash();
           halted.complete("a thread died");
         });
     // Off by default. On, 32 days of 1,500 borrowers pass in under three minutes. It falsifies

@@ -235,6 +235,9 @@ public final class FolderStore implements ShardStore {
       }
       return;
     }
+    if (storage.mergesArePaused()) {
+      return;
+    }
     if (health.isUsable() && heritage.hasSibling()) {
       trimmer.startDue();
     }

@@ -30,6 +30,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +48,9 @@ public final class Storage implements AutoCloseable {
   private static final long FILE_BYTES = 2L << 30;
 
   private volatile Runnable beforeManifests = () -> {};
+  private volatile BooleanSupplier mayMerge = () -> true;
+  private volatile Consumer<Runnable> merger = Runnable::run;
+  private volatile boolean mergesArePaused;
   private final long fileBytes;
   private final MemoryBudget budget;
   private final SegmentHook hook;
@@ -117,6 +122,17 @@ public final class Storage implements AutoCloseable {
   /** Has stores that open from now on wait for this before each change of their manifests. */
   public void beforeManifestsChange(Runnable step) {
     beforeManifests = step;
+  }
+
+  /**
+   * Lets the node pause merges, and see which are under way.
+   *
+   * @param mayStart whether merges that nobody has asked for may start now
+   * @param runner runs each merge on the thread that calls it
+   */
+  public void guardMerges(BooleanSupplier mayStart, Consumer<Runnable> runner) {
+    mayMerge = mayStart;
+    merger = runner;
   }
 
   private record Owner(StoreListener listener, Runnable step) implements StoreListener {
@@ -207,6 +223,7 @@ public final class Storage implements AutoCloseable {
   }
 
   private void maintain() {
+    mergesArePaused = !mayMerge.getAsBoolean();
     for (FolderStore store : stores) {
       try {
         store.maintain();
@@ -214,6 +231,10 @@ public final class Storage implements AutoCloseable {
         LOG.error("Could not plan compaction", e);
       }
     }
+  }
+
+  boolean mergesArePaused() {
+    return mergesArePaused;
   }
 
   void forget(FolderStore store) {
@@ -241,9 +262,11 @@ public final class Storage implements AutoCloseable {
   }
 
   Executor threadsFor(Merge merge) {
-    return merge.purpose() == Merge.Purpose.AGEING
-        ? upkeep.counting(ageingThread)
-        : compactionThreads(merge.bytes());
+    Executor threads =
+        merge.purpose() == Merge.Purpose.AGEING
+            ? upkeep.counting(ageingThread)
+            : compactionThreads(merge.bytes());
+    return job -> threads.execute(() -> merger.accept(job));
   }
 
   Executor compactionThreads(long bytes) {

@@ -10,6 +10,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.net.LocalNode;
+import dev.furrow.server.scheduling.Job;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
@@ -103,6 +104,14 @@ record Assignment(
     return lateness == null || table.hasFixedEntity() || watermark <= completeFrom
         ? completeFrom
         : Math.max(completeFrom, watermark - Times.of(lateness));
+  }
+
+  /** One for each partition, since a record that ends its reader is in only one. */
+  List<Job> jobs() {
+    String name = "topic of " + table.name();
+    return partitions.isEmpty()
+        ? List.of(Job.named(name))
+        : partitions.stream().map(partition -> new Job(name, partition)).toList();
   }
 
   TopicPartition topicPartition(int partition) {

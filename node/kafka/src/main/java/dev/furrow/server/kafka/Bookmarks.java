@@ -121,6 +121,11 @@ final class Bookmarks implements AutoCloseable {
         .sum();
   }
 
+  /** False until the broker has said where each partition ends. */
+  boolean isAtEnd() {
+    return partitions.stream().allMatch(one -> consumer.currentLag(named(one)).orElse(1) == 0);
+  }
+
   void stepBackTo(int partition, Position position) {
     continuity.doubt(partition, position);
     if (!partitions.contains(partition)) {

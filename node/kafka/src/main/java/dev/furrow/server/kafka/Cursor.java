@@ -183,6 +183,10 @@ final class Cursor implements AutoCloseable {
     return place.backlog();
   }
 
+  boolean isAtEnd() {
+    return place.isAtEnd();
+  }
+
   boolean hasRoom() {
     return feeds.stream().noneMatch(ShardFeed::isFull);
   }

@@ -8,6 +8,8 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.Row;
 import dev.furrow.registry.Command;
+import dev.furrow.server.scheduling.CrashGuard;
+import dev.furrow.server.scheduling.Job;
 import dev.furrow.timeline.Timeline;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -51,11 +53,12 @@ final class OldRejects {
         && !doubt.closed()
         && !assignment.onTrial()
         && (assignment.partitions().isEmpty() || assignment.partitions().contains(0))
+        && CrashGuard.OF_PROCESS.whyPaused(jobOf(table)) == null
         && begun.add(table.id())) {
       Thread.startVirtualThread(
           () -> {
             try {
-              mark(table, doubt.openedAt());
+              CrashGuard.OF_PROCESS.run(jobOf(table), () -> mark(table, doubt.openedAt()));
               Command close =
                   new Command.CloseGap(
                       doubt.id(), doubt.latest().range(), "any rejects are marked");
@@ -67,6 +70,10 @@ final class OldRejects {
             }
           });
     }
+  }
+
+  private static List<Job> jobOf(Table table) {
+    return List.of(Job.named("old rejects of " + table.name()));
   }
 
   private void mark(Table table, long upgradedAt) {

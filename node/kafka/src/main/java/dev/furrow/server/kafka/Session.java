@@ -57,6 +57,7 @@ final class Session implements AutoCloseable {
 
   private static final long LONGEST_REST_NANOS = Duration.ofMillis(300).toNanos();
 
+  private static final long SETTLING_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MOST_CURSORS = 3;
 
   private final Timeline timeline;
@@ -75,6 +76,7 @@ final class Session implements AutoCloseable {
 
   private final long beganAt = System.nanoTime();
   private long dueAt = beganAt;
+  private long caughtUpAt = beganAt;
 
   /** How many records the current round has taken, and the one before. */
   private long taken;
@@ -260,6 +262,23 @@ final class Session implements AutoCloseable {
   /** Whether even the foremost cursor has much left to read. */
   boolean isBehind() {
     return cursors.stream().mapToLong(Cursor::backlog).min().orElse(0) > NEAR;
+  }
+
+  /**
+   * Whether it has read all that there is, and had done so a second or more ago too. What it read
+   * then has ended no node.
+   */
+  boolean hasCaughtUpAgain() {
+    long now = System.nanoTime();
+    if (now - caughtUpAt < SETTLING_NANOS
+        || !isSteady()
+        || cursors.getFirst().feeds().size() < fed.size()
+        || !cursors.getFirst().isAtEnd()) {
+      return false;
+    }
+    boolean isAgain = caughtUpAt != beganAt;
+    caughtUpAt = now;
+    return isAgain;
   }
 
   /** An old schema would drop a new field from events that are meant to have it. */

@@ -12,6 +12,7 @@ import dev.furrow.registry.Command;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.ingest.Heartbeat;
 import dev.furrow.server.ingest.Present;
+import dev.furrow.server.scheduling.CrashGuard;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
@@ -44,6 +45,7 @@ final class TopicReader {
   private final Quarantine quarantine;
   private final ReaderStatus status;
   private final Reach reach;
+  private final CrashGuard guard = CrashGuard.OF_PROCESS;
 
   /** By name, since a slot may be another producer's once the definition has changed. */
   private final Map<String, Long> relayed = new ConcurrentHashMap<>();
@@ -107,6 +109,13 @@ final class TopicReader {
       if (assignment == null) {
         return;
       }
+      if (guard.whyPaused(assignment.jobs()) instanceof String why) {
+        status.problem("crash", why);
+        LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+        reach.begin();
+        continue;
+      }
+      status.solved("crash");
       try {
         readWhileDefinedAs(assignment);
       } catch (RuntimeException e) {
@@ -127,13 +136,17 @@ final class TopicReader {
       for (Assignment next = first;
           !stopped && next != null && next.table().equals(first.table());
           next = Assignment.of(localNode, timeline, tableId)) {
+        Assignment assignment = next;
+        if (guard.whyPaused(assignment.jobs()) != null) {
+          return;
+        }
         try (TopicWatch watch =
                 new TopicWatch(
                     next, clients, brokers, timeline, status, relayedUnder(next.rule()));
             RecordDecoder decoder =
                 new RecordDecoder(next, properties, () -> Present.confirmed(timeline));
             LogSampler sampler = new LogSampler(next, () -> clients.sampler(watch.topic()))) {
-          read(next, clients, watch, decoder, sampler);
+          guard.run(assignment.jobs(), () -> read(assignment, clients, watch, decoder, sampler));
         }
         // New feeds have yet to prove prompt, so a run of moves would pass for a slow link.
         if (Assignment.of(localNode, timeline, tableId) instanceof Assignment now
@@ -200,6 +213,9 @@ final class TopicReader {
         if (destination instanceof Storing) {
           reportLoad(meter, session.isBehind());
           reportMisKeying(assignment.table());
+          if (session.hasCaughtUpAgain()) {
+            guard.clear(assignment.jobs());
+          }
         } else if (destination instanceof Trial trial && trial.isPassed(session.reachesShards())) {
           submit(new Command.ReportTrialPassed(tableId, self, timeline.processId()));
           reach.noteTrialPassed();

@@ -7,7 +7,10 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repeats a step on a virtual thread. A step that fails is simply tried again. */
+/**
+ * Repeats a step on a virtual thread. A step that fails is simply tried again. One that was under
+ * way at a crash is left out for as long as the {@link CrashGuard} says.
+ */
 public final class Periodic implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Periodic.class);
 
@@ -20,6 +23,19 @@ public final class Periodic implements AutoCloseable {
 
   /** Before each pause it also rests for as long as given, unless it is woken. */
   public Periodic(String name, Duration pause, Duration rest, Runnable step) {
+    start(name, pause, rest, () -> CrashGuard.OF_PROCESS.runUnlessPaused(Job.named(name), step));
+  }
+
+  private Periodic() {}
+
+  /** For a small step that keeps the node itself safe. */
+  public static Periodic neverPaused(String name, Duration pause, Runnable step) {
+    Periodic periodic = new Periodic();
+    periodic.start(name, pause, Duration.ZERO, step);
+    return periodic;
+  }
+
+  private void start(String name, Duration pause, Duration rest, Runnable step) {
     Thread.ofVirtual().name(name).start(() -> repeat(name, pause, rest, step));
   }
 

@@ -32,6 +32,7 @@ import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.node.Addresses;
 import dev.furrow.server.rehearsal.Rehearsals;
+import dev.furrow.server.scheduling.CrashGuard;
 import dev.furrow.timeline.Timeline;
 import java.util.HashMap;
 import java.util.List;
@@ -78,6 +79,7 @@ public final class ClusterRoutes implements RouteGroup {
       List<ShardProblem> shardProblems,
       List<UnseenField> fieldProblems,
       List<MonitorProblem> monitorProblems,
+      List<CrashGuard.Problem> jobProblems,
       int pendingLoads,
       @Nullable NightlyRun nightly,
       @Nullable ArchiveStatus archive,
@@ -211,6 +213,7 @@ public final class ClusterRoutes implements RouteGroup {
         shardProblems(catalog, nodes),
         UnseenField.ofAll(catalog),
         monitorProblems(catalog),
+        CrashGuard.OF_PROCESS.problems(),
         catalog.pendingLoads().size(),
         catalog.lastNightlyRun(),
         archiveStatus(catalog, reports, time),

@@ -20,6 +20,8 @@ import dev.furrow.net.Transport;
 import dev.furrow.registry.RegistryNews;
 import dev.furrow.replication.node.ShardHost;
 import dev.furrow.server.node.Addresses;
+import dev.furrow.server.scheduling.CrashGuard;
+import dev.furrow.server.scheduling.Job;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.compaction.Niceness;
@@ -29,6 +31,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -42,6 +45,7 @@ public final class ContinuousBackup implements AutoCloseable {
   private static final MessageType SHIP = new MessageType(110, MessageType.Lane.DATA);
   private static final MessageType RECORD_NOW = new MessageType(115, MessageType.Lane.DATA);
   private static final MessageType SHIPPED = new MessageType(116, MessageType.Lane.DATA);
+  private static final Job JOB = Job.named("restore-points");
   private static final Duration BEAT = Duration.ofSeconds(1);
   private static final Duration TO_SHIP = Duration.ofMinutes(1);
   private static final Duration TO_STOP = Duration.ofSeconds(3);
@@ -84,9 +88,7 @@ public final class ContinuousBackup implements AutoCloseable {
     this.archive = archive;
     transport.on(
         SHIP,
-        (_, order) ->
-            CompletableFuture.supplyAsync(
-                () -> shipper(connection()).ship(order), Thread::startVirtualThread));
+        (_, order) -> CompletableFuture.supplyAsync(() -> ship(order), Thread::startVirtualThread));
     transport.on(
         SHIPPED,
         (_, body) -> {
@@ -112,7 +114,7 @@ public final class ContinuousBackup implements AutoCloseable {
             shards,
             this::connection,
             () -> turn instanceof Turn own ? own.scrub : null);
-    recording = new Periodic("restore-points", Duration.ZERO, BEAT, this::record);
+    recording = new Periodic(JOB.name(), Duration.ZERO, BEAT, this::record);
     transport.on(RECORD_NOW, (_, _) -> recordNow());
     pruning = new Periodic("pruner", BEAT, this::tendIfDue);
   }
@@ -230,9 +232,16 @@ public final class ContinuousBackup implements AutoCloseable {
         : null;
   }
 
+  /** The leader's order is part of its job, so a crash here pauses that. */
+  private byte[] ship(byte[] order) {
+    return CrashGuard.OF_PROCESS.call(List.of(JOB), () -> shipper(connection()).ship(order));
+  }
+
   private synchronized Shipper shipper(Archive to) {
     if (shipper == null) {
-      Bases bases = new Bases(to, cluster(), this::purgedStore, timeline::time, uploads);
+      Executor noted =
+          upload -> uploads.execute(() -> CrashGuard.OF_PROCESS.run(List.of(JOB), upload));
+      Bases bases = new Bases(to, cluster(), this::purgedStore, timeline::time, noted);
       shipper = new Shipper(to, cluster(), shards::acceptedAfter, bases, archive.scratch());
     }
     return shipper;

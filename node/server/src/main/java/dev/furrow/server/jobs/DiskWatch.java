@@ -38,7 +38,7 @@ public final class DiskWatch implements AutoCloseable {
     this.folder = dataFolder.toFile();
     this.timeline = timeline;
     this.shards = shards;
-    schedule = new Periodic("disk-watch", PAUSE, this::report);
+    schedule = Periodic.neverPaused("disk-watch", PAUSE, this::report);
   }
 
   private void report() {

@@ -10,6 +10,8 @@ import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.node.ShardHost;
 import dev.furrow.server.archive.ArchiveKeeper;
 import dev.furrow.server.jobs.DailyUpkeep;
+import dev.furrow.server.scheduling.CrashGuard;
+import dev.furrow.server.scheduling.Job;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Upkeep;
@@ -37,6 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodePurge implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodePurge.class);
+  private static final Job JOB = Job.named("purge-node");
   private static final int CORES_PER_THREAD = 4;
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration LONGEST_REST = Duration.ofMinutes(10);
@@ -92,7 +95,7 @@ public final class NodePurge implements AutoCloseable {
     logMark = new CheckedFile<>(DataPlace.LOG_PURGED.in(dataFolder), LogMark.class);
     logPurged = logMark.read() instanceof LogMark mark ? mark.instant : 0;
     threads = upkeep.counting(pool);
-    schedule = new Periodic("purge-node", PAUSE, this::purgeIfBehind);
+    schedule = new Periodic(JOB.name(), PAUSE, this::purgeIfBehind);
   }
 
   Standing standing(long instant) {
@@ -104,7 +107,8 @@ public final class NodePurge implements AutoCloseable {
     } else if (!isBehind && logReleased < instant) {
       return Standing.KEEPING_LOG;
     }
-    return failedAt == instant ? Standing.HELD_UP : Standing.WORKING;
+    boolean isPaused = CrashGuard.OF_PROCESS.whyPaused(List.of(JOB)) != null;
+    return failedAt == instant || isPaused ? Standing.HELD_UP : Standing.WORKING;
   }
 
   /** Says that no peer needs the log from before a purge. */

@@ -23,6 +23,8 @@ public record RequestTraces(RequestLogs logs, Runnable saveCalls, Runnable delet
           SIMULATED_CLOCK,
           LOG_PURGED,
           LOGGING_DECISIONS,
+          CRASHED,
+          JOBS,
           CLEAN_STOPS ->
           () -> {};
       // A node is not clean until it has purged these.

@@ -73,7 +73,7 @@ public final class Models implements AutoCloseable {
     this.timeline = timeline;
     artifacts = Artifacts.in(timeline, shards, calls, workers);
     sweeper =
-        new Periodic(
+        Periodic.neverPaused(
             "unload-models",
             SWEEP_INTERVAL,
             () ->

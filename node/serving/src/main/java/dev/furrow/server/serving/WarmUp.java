@@ -22,6 +22,8 @@ import dev.furrow.replication.Shards;
 import dev.furrow.server.models.LoadedModel;
 import dev.furrow.server.models.Models;
 import dev.furrow.server.node.CatalogFreshness;
+import dev.furrow.server.scheduling.CrashGuard;
+import dev.furrow.server.scheduling.Job;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.ShardStore;
@@ -129,7 +131,9 @@ public final class WarmUp implements AutoCloseable {
   /** It yields, since a stream that is catching up and real requests need the CPU more. */
   private CompletableFuture<Void> start(int leastSubjects) {
     return CompletableFuture.runAsync(
-        () -> rehearse(leastSubjects),
+        () ->
+            CrashGuard.OF_PROCESS.runUnlessPaused(
+                Job.named("warm-up"), () -> rehearse(leastSubjects)),
         task -> Niceness.yieldingThreads("warm-up").newThread(task).start());
   }
 
