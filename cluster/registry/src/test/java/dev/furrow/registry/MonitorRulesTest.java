@@ -165,9 +165,10 @@ class MonitorRulesTest {
     long full = cluster.catalog().size().total();
     IntStream.range(0, 20).forEach(_ -> fail("one", 3));
     assertThat(cluster.catalog().size().total()).isEqualTo(full);
-    long setAsideForTheIdleOne = 39_000;
-    assertThat(full - setAsideForTheIdleOne).isLessThan(70_000);
-    cluster.apply(MONITOR.formatted("one", "risk", "cards", "alert, retired: true"));
+    cluster.apply(MONITOR.formatted("two", "risk", "risk", "rollback, retired: true"));
+    assertThat(cluster.catalog().size().total()).isLessThan(70_000);
     assertThat(Catalog.decode(cluster.catalog().encode()).monitors()).hasSize(1);
+    cluster.apply(MONITOR.formatted("one", "risk", "cards", "alert, retired: true"));
+    assertThat(Catalog.decode(cluster.catalog().encode()).monitors()).isEmpty();
   }
 }

@@ -115,6 +115,12 @@ class GapCheckTest {
     assertThat(history.objections(GAPS)).isEmpty();
   }
 
+  @Test
+  void aCloseThatOnlyTheLogKnowsEndsTheMarkPastAGap() {
+    history.at(50, log(gap("open_gap", 12, 15), gap("close_gap", 32, 15)));
+    assertThat(history.at(33, score(33, 111L, true)).objections(GAPS)).contains("nobody accepted");
+  }
+
   private static Fact closed(int instant) {
     return new Fact.GapClosed(1, seconds(15), seconds(30), seconds(instant));
   }

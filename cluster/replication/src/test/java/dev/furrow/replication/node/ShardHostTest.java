@@ -383,7 +383,9 @@ class ShardHostTest {
     await().during(Duration.ofSeconds(2)).until(() -> !logIsEmpty("a"));
 
     cluster.makePrimary(0, "a");
-    assertThat(acceptedAfter(0, Times.NEVER, 1 << 20).entries()).hasSize(1);
+    AcceptedLog outage = acceptedAfter(0, Times.NEVER, 1 << 20);
+    assertThat(outage.reachesBack()).as("the outage's instants can be shipped").isTrue();
+    assertThat(outage.entries()).hasSize(1);
 
     cluster.host("a").onShipped(Map.of(0, 1L));
     await().atMost(PATIENCE).until(() -> logIsEmpty("a"));
@@ -686,6 +688,23 @@ class ShardHostTest {
 
     assertThat(Futures.await(accepted).acceptedAt()).isLessThanOrEqualTo(deposedAfter);
     assertThat(Futures.await(cutOff).acceptedAt()).isGreaterThan(deposedAfter);
+    assertHoldEverything("b");
+  }
+
+  /** Writes have none until an upgrade from 0.4.0 is finished. */
+  @Test
+  void aWriteWithoutAnIdIsNotSentAgainAfterItsPrimaryIsDeposed() throws IOException {
+    cluster.found(1, 3, "a", "b", "c", "d");
+    write("d", 10);
+    cluster.deaf.add("a");
+    ShardWrite write = ShardWrite.streamed(TABLE, nextRows(10), List.of());
+    CompletableFuture<Receipt> accepted =
+        cluster.host("d").write(0, write.withDeadline(cluster.time() + Times.MINUTE));
+    await().atMost(PATIENCE).until(() -> amountsAt("b", cluster.time()).size() == 20);
+
+    cluster.makePrimary(0, "b");
+
+    assertThat(failureOf(accepted).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertHoldEverything("b");
   }
 

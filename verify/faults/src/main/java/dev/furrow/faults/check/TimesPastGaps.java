@@ -23,7 +23,7 @@ final class TimesPastGaps {
   private static final Pattern GAP =
       Pattern.compile("gap (\\d+) \\(\\w+\\) from (\\S+) (?:to (\\S+)|onward):");
 
-  private record State(long since, long gap, TimeRange range) {}
+  private record State(long since, long gap, TimeRange range, boolean closed) {}
 
   private final List<State> states = new ArrayList<>();
   private final List<Fact.Batch> loads;
@@ -52,7 +52,8 @@ final class TimesPastGaps {
     if (gap.lookingAt()) {
       long to = gap.group(3) == null ? Times.NEVER : Times.parse(gap.group(3));
       TimeRange range = new TimeRange(Times.parse(gap.group(2)), to);
-      states.add(new State(entry.time(), Long.parseLong(gap.group(1)), range));
+      boolean closed = entry.action().equals("close_gap");
+      states.add(new State(entry.time(), Long.parseLong(gap.group(1)), range, closed));
     }
   }
 
@@ -71,7 +72,10 @@ final class TimesPastGaps {
     Map<Long, State> gaps = new HashMap<>();
     states.stream().filter(one -> one.since() <= instant).forEach(one -> gaps.put(one.gap(), one));
     List<TimeRange> ranges =
-        gaps.values().stream().filter(gap -> standsAt(gap, instant)).map(State::range).toList();
+        gaps.values().stream()
+            .filter(gap -> !gap.closed() && standsAt(gap, instant))
+            .map(State::range)
+            .toList();
     return tally.degraded()
         && tally.value() != null
         && ranges.stream().noneMatch(gap -> needsUnloaded(tally, gap.from(), gap.to()))
