@@ -52,9 +52,25 @@ def doubled(rows: pd.DataFrame) -> pd.DataFrame:
     return pd.DataFrame({"twice": 2 * rows["ceiling"], "marked": rows["is_degraded"]})
 
 
+# As the manual of release 0.4.0 had it.
+unguarded = FeatureView(
+    name="feast_unguarded",
+    entities=[holder],
+    schema=[field for field in view.schema if field.name != "refuse_degraded"],
+    source=view.batch_source,
+)
+store.registry.apply_feature_view(unguarded, store.project)
+
+
+@on_demand_feature_view(sources=[unguarded], schema=[Field(name="half", dtype=Int64)])
+def halved(rows: pd.DataFrame) -> pd.DataFrame:
+    return pd.DataFrame({"half": rows["ceiling"] // 2})
+
+
 store.registry.apply_entity(DUMMY_ENTITY, store.project)
 store.registry.apply_feature_view(doubled, store.project)
 store.registry.apply_feature_view(tripled, store.project)
+store.registry.apply_feature_view(halved, store.project)
 
 
 def look_up(*features: str) -> dict[str, Any] | str:
@@ -73,6 +89,9 @@ got = {
     "unasked": look_up("feast_holed:ceiling"),
     "asked": look_up("feast_holed:ceiling", "feast_holed:is_degraded"),
     "on demand": look_up("tripled:thrice"),
+    "unguarded, unasked": look_up("feast_unguarded:ceiling"),
+    "unguarded, asked": look_up("feast_unguarded:ceiling", "feast_unguarded:is_degraded"),
+    "unguarded, on demand": look_up("halved:half"),
     "passed on": look_up("doubled:twice", "doubled:marked"),
 }
 print(json.dumps(got))

@@ -19,20 +19,26 @@ STREAM = {"feed": "stream", "watermark": "caught_up", "complete_from": "2020-01-
 DAY = timedelta(days=1)
 
 
-@pytest.fixture(scope="module")
-def got(client: furrow.Client, node: Node, tmp_path_factory: pytest.TempPathFactory) -> Any:
-    tmp_path = tmp_path_factory.mktemp("feast")
-    client.apply({"views": [VIEW | STREAM | {"name": "feast_streamed"}, VIEW | {"name": "feast_holed"}]})
+def define_with_a_hole(client: furrow.Client, name: str) -> None:
+    client.apply({"views": [VIEW | {"name": name}]})
     now = datetime.now(UTC)
     # The day between the loads may have had a newer row of holder 1.
     for holder, start in [(1, now - 3 * DAY), (2, now - DAY)]:
         rows = pd.DataFrame({"holder": [holder], "at": [start], "ceiling": [holder * 100]})
-        client.load("feast_holed@v1", rows, start, start + DAY)
-    ceiling = "feast_holed@v1:ceiling"
+        client.load(f"{name}@v1", rows, start, start + DAY)
+    ceiling = f"{name}@v1:ceiling"
     deadline = time.monotonic() + 60
     while not client.read(1, [ceiling])[ceiling].degraded:
         assert time.monotonic() < deadline
         time.sleep(0.1)
+
+
+@pytest.fixture(scope="module")
+def got(client: furrow.Client, node: Node, tmp_path_factory: pytest.TempPathFactory) -> Any:
+    tmp_path = tmp_path_factory.mktemp("feast")
+    client.apply({"views": [VIEW | STREAM | {"name": "feast_streamed"}]})
+    define_with_a_hole(client, "feast_holed")
+    define_with_a_hole(client, "feast_unguarded")
 
     caller = [os.environ["FEAST_PYTHON"], "-E", Path(__file__).with_name("feast_caller.py")]
     printed = subprocess.check_output([*caller, node.url, node.token, tmp_path], cwd=tmp_path, text=True)
@@ -48,3 +54,13 @@ def test_feast_gets_whole_values_and_a_degraded_one_only_with_its_mark(got: Any)
 
 def test_an_on_demand_view_gives_no_degraded_value_without_its_mark(got: Any) -> None:
     assert "409" in got["on demand"]
+
+
+def test_a_view_that_declares_only_the_mark_is_looked_up_alike(got: Any) -> None:
+    assert "409" in got["unguarded, unasked"]
+    assert got["unguarded, asked"] == {"holder": [1, 2], "ceiling": [100, 200], "is_degraded": [True, False]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Feast asks for the mark itself, and drops it")
+def test_an_on_demand_view_over_it_gives_no_degraded_value_without_its_mark(got: Any) -> None:
+    assert "409" in got["unguarded, on demand"]

@@ -16,10 +16,11 @@ import dev.furrow.store.TopicRig.TopicRecord;
 import dev.furrow.store.engine.Reader;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,7 +50,14 @@ class ExpiredTopicsTest {
   private long horizon = Times.BEGINNING;
   private long offset;
   private int gone;
-  private final Map<Integer, Long> knownForGoodAt = new HashMap<>();
+
+  /** By the instant of each purge, what had expired of each entity. */
+  private final NavigableMap<Long, List<Taken>> purges = new TreeMap<>();
+
+  /**
+   * @param outlivesReverts whether one was streamed, or hidden by a load
+   */
+  private record Taken(long at, List<RowVersion> rows, boolean stood, boolean outlivesReverts) {}
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 8));
@@ -98,12 +106,7 @@ class ExpiredTopicsTest {
                 .mapToObj(entity -> read(harness.store, entity, harness.now, harness.now))
                 .toList();
     List<Object> before = present.get();
-    for (int entity = 0; entity < ENTITIES; entity++) {
-      if (history(whole, entity).stream()
-          .anyMatch(row -> row.eventTime() < horizon && isVisible(row))) {
-        knownForGoodAt.putIfAbsent(entity, harness.now);
-      }
-    }
+    purges.put(harness.now, IntStream.range(0, ENTITIES).mapToObj(this::take).toList());
     harness.store.purge(order());
     assertThat(present.get()).isEqualTo(before);
   }
@@ -112,12 +115,55 @@ class ExpiredTopicsTest {
     return row.standing() == RowVersion.Standing.CURRENT && !row.retraction();
   }
 
-  /** A visible event always counts. One that stood when a purge took it may count for good. */
+  private Taken take(int entity) {
+    List<RowVersion> rows = history(whole, entity);
+    rows.removeIf(row -> row.eventTime() >= horizon);
+    Taken former = takenBy(harness.now, entity);
+    if (rows.size() == former.rows().size()) {
+      return former;
+    }
+    boolean counted = stillCounts(former, harness.now);
+    return new Taken(
+        harness.now,
+        rows,
+        counted || rows.stream().anyMatch(ExpiredTopicsTest::isVisible),
+        (counted && former.outlivesReverts())
+            || rows.stream()
+                .anyMatch(
+                    row ->
+                        row.loadId() == LoadState.STREAMED
+                            || row.standing() == RowVersion.Standing.HIDDEN));
+  }
+
+  private Taken takenBy(long asOf, int entity) {
+    Map.Entry<Long, List<Taken>> purge = purges.floorEntry(asOf);
+    return purge == null ? new Taken(0, List.of(), false, false) : purge.getValue().get(entity);
+  }
+
+  /** It goes only by the versions that a copy without a retention lists, and by the loads. */
   private boolean isKnown(int entity, Sight sight) {
-    EntityKey key = EntityKey.of(entity);
-    return reader.hasEvent(whole, TABLE, key, sight)
-        || (sight.acceptedBy() >= knownForGoodAt.getOrDefault(entity, Times.NEVER)
-            && reader.hasEvent(unpurged, TABLE, key, sight));
+    List<RowVersion> rows = new ArrayList<>();
+    whole.history(TABLE, EntityKey.of(entity), TimeRange.ALL, sight, rows::add);
+    return rows.stream().anyMatch(ExpiredTopicsTest::isVisible)
+        || stillCounts(takenBy(sight.acceptedBy(), entity), sight.acceptedBy());
+  }
+
+  /**
+   * An event that stood when a purge took it counts until a later load covers all that was taken,
+   * or the loads that brought them all, and hid none, are reverted.
+   */
+  private boolean stillCounts(Taken taken, long asOf) {
+    List<RowVersion> rows = taken.rows();
+    List<LoadState> loads = harness.loads.of(TABLE);
+    List<Long> reverted =
+        loads.stream().filter(load -> load.revertedAt() <= asOf).map(LoadState::id).toList();
+    return taken.stood()
+        && (taken.outlivesReverts()
+            || !rows.stream().allMatch(row -> reverted.contains(row.loadId())))
+        && loads.stream()
+            .filter(load -> load.publishedAt() > taken.at() && load.visibleAt(asOf))
+            .noneMatch(
+                load -> rows.stream().allMatch(row -> load.range().contains(row.eventTime())));
   }
 
   private PurgeOrder order() {

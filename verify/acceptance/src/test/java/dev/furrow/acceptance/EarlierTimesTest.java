@@ -116,9 +116,16 @@ class EarlierTimesTest {
         .hasMessageContaining("--available-after");
 
     Load load = client.begin(LoadRequest.history("ledger", daysAgo(90, 60), Duration.ofDays(1)));
-    load.stage(available(70, 69));
-    assertThatThrownBy(() -> load.stage(available(80, 77)))
-        .hasMessageContainingAll("available_at", "end of the row's load", "--available-after");
+    long loadsEnd = (START / Times.DAY - 80) * Times.DAY;
+    long due = loadsEnd + Times.DAY;
+    for (long dated : List.of(loadsEnd - Times.DAY, loadsEnd - 1)) {
+      load.stage(available(dated, due));
+      assertThatThrownBy(() -> load.stage(available(dated, due + 1)))
+          .hasMessageContainingAll("available_at", "--available-after");
+      assertThatThrownBy(() -> load.stage(available(dated, due + Times.DAY)))
+          .hasMessageContainingAll(
+              "available_at", "2d after the end of the row's load", "--available-after");
+    }
   }
 
   @Test
@@ -145,7 +152,7 @@ class EarlierTimesTest {
         .isEqualTo(1);
   }
 
-  private static Body available(int dated, int availableAt) {
+  private static Body available(long dated, long availableAt) {
     return Body.json(
         List.of(
             Map.of(
@@ -154,9 +161,9 @@ class EarlierTimesTest {
                 "id",
                 dated,
                 "at",
-                daysAgo(dated),
+                Times.format(dated),
                 "available_at",
-                daysAgo(availableAt))));
+                Times.format(availableAt))));
   }
 
   private static Duration lagOf(String... features) {

@@ -82,6 +82,9 @@ public record Provenance(
   /** How many numbers it is stored as. */
   public static final int CELLS = 7;
 
+  /** Which of them is its offset. */
+  public static final int OFFSET_CELL = 4;
+
   /** For a change that came from no topic, as a client sends it. */
   public static final Provenance POSTED =
       new Provenance(Kind.CHANGE, 0, -1, 0, 0, Times.BEGINNING, NO_KEY);

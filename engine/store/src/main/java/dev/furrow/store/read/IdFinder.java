@@ -26,6 +26,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -46,6 +47,13 @@ public final class IdFinder {
   public record Claim(long time, long loadId, boolean isPublished) {}
 
   private record Identity(RowId id, long time) {}
+
+  /** It is asked before any object is made for the row. */
+  private interface RowFilter {
+    boolean passes(long idHash, Columns rows, int row);
+  }
+
+  private static final long NONE_STREAMED = Times.NEVER - 1;
 
   private static final Comparator<BlockView> NEWEST_FIRST =
       Comparator.comparingLong((BlockView block) -> block.maxAccepted).reversed();
@@ -69,7 +77,7 @@ public final class IdFinder {
     Map<Identity, Version> newest = new HashMap<>();
     Long2LongMap from = acceptedFrom(ids, Times.BEGINNING);
     if (table.has(Companion.CHANGES) && from.size() == ids.size()) {
-      skipReplaced(table, entity, ids, from);
+      skipReplaced(table, entity, found, from);
     }
     visit(
         table,
@@ -99,41 +107,92 @@ public final class IdFinder {
 
   /**
    * A change that is stored retracts its id at every other time. So where an id's last row is one,
-   * no older version counts, though it may have millions.
+   * no older version counts, though it may have millions. If that row still stands, no other does.
    */
-  private void skipReplaced(Table table, EntityKey entity, Set<RowId> ids, Long2LongMap from) {
+  private void skipReplaced(
+      Table table, EntityKey entity, Map<RowId, Places> found, Long2LongMap from) {
+    Map<RowId, Note> changes = lastChanges(table, entity, found.keySet());
+    Long2LongMap accepted = acceptedFrom(Set.of(), Times.NEVER);
+    Long2LongMap times = new Long2LongOpenHashMap();
+    changes.forEach(
+        (id, change) -> {
+          accepted.put(id.hash(), change.acceptedAt());
+          times.put(id.hash(), change.time());
+        });
+    Map<RowId, Version> newest = new HashMap<>();
+    visit(
+        table,
+        entity,
+        changes.keySet(),
+        accepted,
+        (hash, rows, row) -> rows.cell(Columns.TIME, row) == times.get(hash),
+        (id, version) -> {
+          if (version.block().loadId != LoadState.STREAMED) {
+            return;
+          }
+          newest.merge(id, version, BinaryOperator.maxBy(Version.BY_STRENGTH));
+          Places places = requireNonNull(found.get(id));
+          if (!version.isRetraction()) {
+            from.put(id.hash(), version.loggedAt());
+          }
+          if (version.equals(newest.get(id))) {
+            places.streamed().clear();
+            // At level 4, a plain row could follow a change in one write.
+            if (!version.isRetraction()
+                && requireNonNull(changes.get(id)).provenance().isJudged()) {
+              places.streamed().add(version.time());
+            }
+          }
+        });
+    found.forEach(
+        (id, places) -> {
+          if (!places.streamed().isEmpty()) {
+            from.put(id.hash(), NONE_STREAMED);
+          }
+        });
+  }
+
+  /** For each id, the change with the highest offset in the write that brought its last row. */
+  private Map<RowId, Note> lastChanges(Table table, EntityKey entity, Set<RowId> ids) {
     Long2LongMap lastAccepted = acceptedFrom(ids, Times.BEGINNING);
-    Map<Identity, Long> rows = new HashMap<>();
     visit(
         table,
         entity,
         ids,
         lastAccepted,
+        (hash, rows, row) ->
+            !rows.isRetraction(row) && rows.cell(Columns.ACCEPTED, row) > lastAccepted.get(hash),
         (id, version) -> {
-          if (version.block().loadId == LoadState.STREAMED && !version.isRetraction()) {
+          if (version.block().loadId == LoadState.STREAMED) {
             lastAccepted.put(id.hash(), version.loggedAt());
-            rows.put(new Identity(id, version.time()), version.loggedAt());
           }
         });
+    Map<RowId, Note> changes = new HashMap<>();
+    Long2LongMap offsets = acceptedFrom(ids, Long.MIN_VALUE);
     visit(
         table.companion(Companion.CHANGES),
         entity,
         ids,
         lastAccepted,
-        (id, note) -> {
-          Provenance record = NoteFinder.read(note.block().columns(), note.row()).provenance();
-          if (rows.getOrDefault(new Identity(id, note.time()), Times.NEVER) == note.loggedAt()
-              && record.kind() == Provenance.Kind.CHANGE
-              && !record.isOfPlainSource()) {
-            from.put(id.hash(), note.loggedAt());
+        (hash, notes, row) ->
+            notes.cell(Columns.ACCEPTED, row) == lastAccepted.get(hash)
+                && notes.cell(Columns.FIRST_FIELD + Provenance.OFFSET_CELL, row)
+                    > offsets.get(hash),
+        (id, at) -> {
+          Note note = NoteFinder.read(at.block().columns(), at.row());
+          Provenance record = note.provenance();
+          if (record.kind() == Provenance.Kind.CHANGE && !record.isOfPlainSource()) {
+            changes.put(id, note);
+            offsets.put(id.hash(), record.offset());
           }
         });
+    return changes;
   }
 
   /** Has no entry for an id that is in no batch. */
   public Map<RowId, List<Claim>> claims(Table table, EntityKey entity, Set<RowId> ids) {
     Map<RowId, List<Claim>> found = new HashMap<>();
-    Long2LongMap noneStreamed = acceptedFrom(ids, Times.NEVER - 1);
+    Long2LongMap noneStreamed = acceptedFrom(ids, NONE_STREAMED);
     visit(
         table,
         entity,
@@ -183,6 +242,15 @@ public final class IdFinder {
     return byHash;
   }
 
+  private void visit(
+      Table table,
+      EntityKey entity,
+      Set<RowId> ids,
+      Long2LongMap from,
+      BiConsumer<RowId, Version> visitor) {
+    visit(table, entity, ids, from, (_, _, _) -> true, visitor);
+  }
+
   /**
    * Goes roughly from the newest version to the oldest.
    *
@@ -194,7 +262,11 @@ public final class IdFinder {
       EntityKey entity,
       Set<RowId> ids,
       Long2LongMap from,
+      RowFilter filter,
       BiConsumer<RowId, Version> visitor) {
+    if (ids.isEmpty()) {
+      return;
+    }
     // Copies purge at different moments, and must find the same.
     long erasedAt = table.erased().erasedAt(entity, now);
     long stagedErasedAt =
@@ -217,6 +289,7 @@ public final class IdFinder {
           if (least != Times.NEVER
               && (!isStreamed || rows.cell(Columns.ACCEPTED, row) >= least)
               && (isStreamed || rows.cell(Columns.ACCEPTED, row) > stagedErasedAt)
+              && filter.passes(hashes[row], rows, row)
               && ids.contains(RowId.of(rows, row))
               && !ErasedRows.covers(
                   erasedAt,

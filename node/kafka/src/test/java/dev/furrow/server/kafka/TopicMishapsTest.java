@@ -180,23 +180,19 @@ class TopicMishapsTest {
   @Test
   void aViewsRecordIsStoredWithoutReadingItsEntitysPast() {
     defineView("keyed_by_row: true,");
-    assertThePastIsNotRead(/* readsLastWrite= */ false);
+    assertThePastIsNotRead();
   }
 
   @Test
   void soIsAChangeOfASourcesRow() {
     defineSource("fixed_entity: true,");
-    assertThePastIsNotRead(/* readsLastWrite= */ true);
+    assertThePastIsNotRead();
   }
 
-  private void assertThePastIsNotRead(boolean readsLastWrite) {
+  private void assertThePastIsNotRead() {
     int past = 20_000;
     LongStream.range(0, past).forEach(age -> send(1, DAY_AGO + age, 1));
     assertThat(node.read(past)).isTrue();
-    if (readsLastWrite) {
-      send(1, DAY_AGO + past, 1);
-      catchUp();
-    }
     node.pass(Times.SECOND);
     send(1, node.now() - Times.HOUR, 2);
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
