@@ -4,10 +4,12 @@ import static dev.furrow.core.Times.DAY;
 import static dev.furrow.core.Times.HOUR;
 import static dev.furrow.features.Shard.START;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -17,17 +19,22 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One history goes to three copies, which carry out all, some and none of its purges, and to a
@@ -39,6 +46,10 @@ class UnpurgedTwinTest {
   private static final String SOURCE = "taps";
   private static final String GONE = "gone";
 
+  /** A key that is in doubt may only be further on in this list than it truly is. */
+  private static final List<String> PRESENCES =
+      List.of("known: false", "known: true", "listed, known: true");
+
   @TempDir private Path folder;
   @AutoClose private Shard twin;
   @AutoClose private Shard purged;
@@ -48,7 +59,29 @@ class UnpurgedTwinTest {
   private SplittableRandom random;
   private final List<Long> instants = new ArrayList<>();
   private final List<String> written = new ArrayList<>();
-  private final List<Long> revertible = new ArrayList<>();
+  private final List<Batch> revertible = new ArrayList<>();
+
+  private record Place(int entity, long time) {
+    static Place of(String row) {
+      JsonNode fields = Json.MAPPER.readTree(row);
+      return new Place(fields.get("borrower").asInt(), Times.parse(fields.get("at").asString()));
+    }
+  }
+
+  /**
+   * @param owned absent for a patch
+   */
+  private record Batch(
+      long id, long publishedAt, @Nullable TimeRange owned, Predicate<Place> places) {}
+
+  /** Of the rows that a purge may have taken. */
+  private final Set<Place> expired = new HashSet<>();
+
+  /** By entity, when one of those was first withdrawn. Nobody can tell whether it was the last. */
+  private final Map<Integer, Long> inDoubtSince = new HashMap<>();
+
+  private long purgedAt = Times.BEGINNING;
+  private long purgedBefore = Times.BEGINNING;
 
   /** In days before the start. */
   private int oldestChanged = 12;
@@ -74,14 +107,14 @@ class UnpurgedTwinTest {
       for (int step = 0; step < 6; step++) {
         change(table, random.nextInt(8));
       }
-      compare(sparesExpired);
+      compare();
       purge(START - horizon * DAY - HOUR);
       oldestChanged = sparesExpired ? horizon : oldestChanged;
       if (sparesExpired) {
         revertible.clear();
         written.clear();
       }
-      compare(sparesExpired);
+      compare();
     }
   }
 
@@ -117,21 +150,50 @@ class UnpurgedTwinTest {
       case 7 -> retractAllOfOne(table);
       case 5 -> {
         if (!revertible.isEmpty()) {
-          long id = revertible.remove(random.nextInt(revertible.size()));
-          try {
-            each(shard -> shard.submit(new Command.RevertLoad(id, null)));
-          } catch (FurrowException e) {
-            assertThat(e).hasMessageContaining("deleted rows beneath it");
-            long next = twin.now() + 10;
-            each(shard -> shard.advanceTo(next));
-          }
+          revert(table, revertible.remove(random.nextInt(revertible.size())));
         }
       }
       case 3 -> {
         each(shard -> shard.stream(table, rows.replace("true", "false")));
-        each(shard -> shard.stream(table, rows));
+        stream(table, rows);
       }
-      default -> each(shard -> shard.stream(table, rows));
+      default -> stream(table, rows);
+    }
+  }
+
+  private void stream(String table, String rows) {
+    each(shard -> shard.stream(table, rows));
+    withdraw(retractedBy(rows));
+  }
+
+  private static Predicate<Place> retractedBy(String rows) {
+    return rows.lines().filter(row -> row.contains("true")).map(Place::of).toList()::contains;
+  }
+
+  private void withdraw(Predicate<Place> places) {
+    expired.stream()
+        .filter(places)
+        .forEach(place -> inDoubtSince.putIfAbsent(place.entity(), twin.now()));
+  }
+
+  /** It is refused just if it would uncover a view's rows that a purge may have taken. */
+  private void revert(String table, Batch batch) {
+    Command revert = new Command.RevertLoad(batch.id(), null);
+    if (table.equals(VIEW)
+        && batch.publishedAt() < purgedAt
+        && batch.owned() instanceof TimeRange range
+        && range.from() <= purgedBefore) {
+      for (Shard shard : List.of(twin, purged, late)) {
+        assertThatThrownBy(() -> shard.submit(revert))
+            .hasMessageContaining("deleted rows beneath it");
+      }
+      long next = twin.now() + 10;
+      each(shard -> shard.advanceTo(next));
+    } else {
+      each(shard -> shard.submit(revert));
+      if (batch.publishedAt() < purgedAt) {
+        withdraw(batch.places());
+      }
     }
   }
 
@@ -149,7 +211,7 @@ class UnpurgedTwinTest {
     if (random.nextBoolean()) {
       load(table, LoadState.Kind.PATCH, TimeRange.ALL, rows);
     } else {
-      each(shard -> shard.stream(table, rows));
+      stream(table, rows);
     }
   }
 
@@ -165,7 +227,15 @@ class UnpurgedTwinTest {
   private void load(String table, LoadState.Kind kind, TimeRange range, String rows) {
     Duration delay = kind == LoadState.Kind.IMPORT ? Duration.ZERO : null;
     each(shard -> shard.load(table, kind, range, delay, rows));
-    revertible.add(twin.catalog().loads().getLast().id());
+    long id = twin.catalog().loads().getLast().id();
+    if (kind == LoadState.Kind.PATCH) {
+      revertible.add(
+          new Batch(id, twin.now(), null, rows.lines().map(Place::of).toList()::contains));
+      withdraw(retractedBy(rows));
+    } else {
+      revertible.add(new Batch(id, twin.now(), range, place -> range.contains(place.time())));
+      withdraw(revertible.getLast().places());
+    }
   }
 
   private void purge(long before) {
@@ -173,6 +243,9 @@ class UnpurgedTwinTest {
         Map.of(twin.catalog().table(SOURCE).id(), before, twin.catalog().table(VIEW).id(), before);
     List<String> live = liveValues(purged);
     each(shard -> shard.beginPurge(shard.equals(whole) ? Map.of() : horizons));
+    purgedAt = twin.now();
+    purgedBefore = before;
+    written.stream().map(Place::of).filter(place -> place.time() < before).forEach(expired::add);
     purged.purge(_ -> null, () -> {});
     assertThat(liveValues(purged)).as("live values after a purge").isEqualTo(live);
     if (random.nextInt(3) == 0) {
@@ -180,10 +253,7 @@ class UnpurgedTwinTest {
     }
   }
 
-  /**
-   * @param sparesExpired whether no change has named the time of a row that had expired
-   */
-  private void compare(boolean sparesExpired) {
+  private void compare() {
     for (long asOf : instants) {
       for (int entity = 0; entity < ENTITIES; entity++) {
         String where = "of %d at %s".formatted(entity, Times.format(asOf));
@@ -194,14 +264,13 @@ class UnpurgedTwinTest {
         Answers truth = Answers.of(whole, entity, asOf);
         assertThat(answers.value).as("the value " + where).isIn(truth.value, GONE);
         assertThat(answers.simulated).as("the training " + where).isIn(truth.simulated, GONE);
-        given.putIfAbsent(where, sparesExpired ? truth.presence : answers.presence);
         assertThat(answers.presence)
             .as("the presence " + where)
-            .isEqualTo(given.get(where))
-            .doesNotContain(GONE);
-        if (truth.presence.startsWith("listed")) {
-          assertThat(answers.presence).as("the portfolio " + where).startsWith("listed");
-        }
+            .isEqualTo(given.computeIfAbsent(where, _ -> answers.presence))
+            .isIn(
+                asOf < inDoubtSince.getOrDefault(entity, Times.NEVER)
+                    ? List.of(truth.presence)
+                    : PRESENCES.subList(PRESENCES.indexOf(truth.presence), PRESENCES.size()));
       }
     }
   }

@@ -7,8 +7,15 @@ import dev.furrow.acceptance.TestCluster;
 import dev.furrow.client.Score;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
 import dev.furrow.core.Times;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -24,7 +31,7 @@ class HiddenOutageTest {
   private static final Duration OUTAGE = Duration.ofSeconds(5);
 
   @Test
-  void aTrainingRowFromAnOutageIsStale() throws InterruptedException {
+  void aTrainingRowFromAnOutageIsStale() throws InterruptedException, IOException {
     try (Accounts accounts = new Accounts(CLUSTER, "posted", "watermark: caught_up")) {
       long before = accounts.now();
       CLUSTER.nodes().kill("n1");
@@ -33,26 +40,34 @@ class HiddenOutageTest {
       long during = before + Times.of(OUTAGE) + Times.SECOND;
       Accounts.eventually().until(() -> accounts.now() > during);
 
-      CLUSTER
-          .cli()
-          .write(
-              "labels.csv",
-              "borrower,event_time\n1,"
-                  + Times.format(during)
-                  + "\n1,"
-                  + Times.format(before)
-                  + "\n1,"
-                  + Times.format(accounts.now())
-                  + "\n");
-      JsonNode set =
+      List<Long> times = List.of(before, during, accounts.now());
+      Path labels =
+          CLUSTER
+              .cli()
+              .write(
+                  "labels.csv",
+                  times.stream()
+                      .map(time -> "1," + Times.format(time) + "\n")
+                      .collect(Collectors.joining("", "borrower,event_time\n", "")));
+      Path set = labels.resolveSibling("set.jsonl");
+      JsonNode report =
           CLUSTER
               .cli()
               .json(
                   "training-set",
                   "labels.csv",
                   "--features=posted_totals@v1:events",
-                  "--out=set.csv");
-      assertThat(set.path("stale_rows").asInt()).as("stale rows").isOne();
+                  "--out=" + set);
+
+      assertThat(report.path("stale_rows").asInt()).as("stale rows").isOne();
+      assertThat(Files.readAllLines(set))
+          .map(Json.MAPPER::readTree)
+          .map(
+              row ->
+                  Map.entry(
+                      Times.parse(row.get("event_time").asString()), row.get("_stale").asBoolean()))
+          .containsExactly(
+              Map.entry(before, false), Map.entry(during, true), Map.entry(times.getLast(), false));
     }
   }
 
