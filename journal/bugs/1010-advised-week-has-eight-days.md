@@ -14,7 +14,7 @@ With a zone and a daily hop it ends at the last midnight, so a week and the same
 |---|---|
 | Include the start | A label at midnight then has eight. |
 | Round a hop's start up | Most of the first day is cut off wherever rows come all day. |
-| End daily hops at midnight without a zone too | A source that is loaded hourly, and hops only for speed, would lose today's rows. Such a window still has its days and the one that has begun. |
+| End daily hops at midnight without a zone too | A source that is loaded hourly, and hops only for speed, would lose today's rows. [732](732-london-week-has-six-days.md) later told the two apart by `max_lag`. |
 
 **Test.** `LoadedTwinTest`.
 

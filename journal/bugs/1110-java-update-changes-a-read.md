@@ -8,11 +8,14 @@
 
 **Fix.** `LocalDays` is stored with the rules that the leader knew at a feature's definition, or when an import began.
 
+Those rules went stale when a law changed. Now each node reports a zone whose rules its Java has from a later release of the database, and they count from that entry on, as in [1270](1270-older-features-count-days-in-utc.md).
+An older Java undoes nothing. No input tells of a law that no node's Java knows.
+
 | Weighed | Why not |
 |---|---|
 | Ship the rules with Furrow | They would change with its releases instead. |
-| Amend them from an instant on | It would follow new laws, but compiled plans take a feature's window for fixed. |
+| Mark the values until a new version | Furrow knows the right value. |
 
-**Test.** `LocalDaysTest.storedDaysOutlastAnUpdateOfJavasRules`.
+**Test.** `LocalDaysTest.storedDaysOutlastAnUpdateOfJavasRules`, and `LoadedTwinTest.aNewLawCountsFromWhenItIsKnownAndNoOlderJavaUndoesIt`.
 
-**Cost.** Each feature with a zone repeats its rules in JSON. Memory shares them and logs deflate them, but `/v1/catalog` was 9 MB with 5,000 features in London. A feature follows a later law only in a new version, and nothing announces that one is due.
+**Cost.** Each feature with a zone repeats its rules in JSON. Memory shares them and logs deflate them, but `/v1/catalog` was 9 MB with 5,000 features in London.

@@ -1,12 +1,13 @@
-# A week has six midnights once its source is declared batch
+# A week had six midnights once its source was declared batch
 
-**Found by** a tester (a model). The fix of [1010](1010-advised-week-has-eight-days.md) leaves such features with release 0.4.0's rule. It is open.
+**Found by** a tester (a model). The fix of [1010](1010-advised-week-has-eight-days.md) left such features with release 0.4.0's rule.
 
-**How it shows.** A loaded `caught_up` source is changed to `feed: batch`, as the manual advises. Over rows dated at midnight, its `7d` count is then a plain 6, and its `1d` count 0. A new version of the view is right.
+**How it showed.** A loaded `caught_up` source was changed to `feed: batch`, as the manual advises. Over rows dated at midnight, its `7d` count was then a plain 6, and its `1d` count 0.
 
-**Cause.** `FeatureState.overLoads` is fixed when a feature is defined, so its window leaves out both the load's end and its own start.
+**Cause.** A feature stored at its definition whether it was over loads, and compiled plans took its window for fixed.
 
-**Weighed, not built.** To change that flag would change earlier reads. It must count from an instant, but compiled plans take a feature's window for fixed.
-To set it for all new features would move a stream's hops by a microsecond.
+**Fix.** `Counting` works that out from the source's history, for the instant that is read. A plan has an edition for each answer that it has met: see [1270](1270-older-features-count-days-in-utc.md).
 
-**Test.** `LoadedSourcesTest.aWeekHasSevenMidnightsOnceItsSourceIsDeclaredBatch`, a known bug.
+**Tests.** `LoadedSourcesTest.aWeekHasSevenMidnightsOnceItsSourceIsDeclaredBatch`, and a third of the seeds of `LoadedTwinTest`'s weeks.
+
+**Cost.** That of 1270.

@@ -28,6 +28,7 @@ import dev.furrow.catalog.tables.Retention;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.tables.UnnamedFields;
+import dev.furrow.catalog.views.Counting;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.Cutoff;
@@ -67,7 +68,7 @@ import org.jspecify.annotations.Nullable;
  * shards: audit entries, and the details of loads and of gate results.
  *
  * <p>A {@code find} method returns null where its namesake throws NOT_FOUND. Look-ups allocate
- * nothing. Lists are in order of creation.
+ * nothing, but for that of an aggregate. Lists are in order of creation.
  */
 public final class Catalog {
   /** The catalog before a cluster is created. */
@@ -489,7 +490,17 @@ public final class Catalog {
   }
 
   public @Nullable Feature findFeature(FeatureRef ref) {
-    return features.get(ref.plain());
+    return features.get(ref.plain()) instanceof Feature feature
+        ? featureAt(feature, Times.NEVER, Times.NEVER)
+        : null;
+  }
+
+  /** As it counted time then; see {@link Counting#of}. */
+  public Feature featureAt(Feature feature, long asOf, long fedAt) {
+    return feature.aggregate() == null
+        ? feature
+        : feature.withCounting(
+            Counting.of(feature, history(feature.view().tableId()), cluster(), asOf, fedAt));
   }
 
   public Feature feature(FeatureRef ref) {
@@ -506,8 +517,7 @@ public final class Catalog {
     while (!waiting.isEmpty()) {
       FeatureRef ref = waiting.remove();
       Stream.ofNullable(ref.via()).forEach(waiting::add);
-      Feature own = feature(ref);
-      Feature feature = new Feature(own.ref(), own.view(), own.index(), ref.ago());
+      Feature feature = feature(ref).withAgo(ref.ago());
       if (reached.putIfAbsent(feature.asPinned(), feature) == null) {
         feature.state().uses().forEach(used -> waiting.add(used.within(ref)));
       }
@@ -585,7 +595,7 @@ public final class Catalog {
 
   private Stream<GapStanding> gapsBehind(Feature feature, long time, long asOf) {
     TableHistory history = history(feature.view().tableId());
-    Needed needed = feature.needs(history.at(asOf), time, asOf);
+    Needed needed = featureAt(feature, asOf, asOf).needs(history.at(asOf), time, asOf);
     return history.standings(asOf).stream()
         .filter(gap -> gap.touches(needed.first(), needed.last()))
         .map(gap -> gap.asMetBy(needed));

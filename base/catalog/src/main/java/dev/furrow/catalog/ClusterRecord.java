@@ -2,6 +2,7 @@ package dev.furrow.catalog;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.furrow.catalog.views.Calendars;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import dev.furrow.core.Micros;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     level but gave deletions no stamps. {@link Times#NEVER} in any other cluster.
  * @param lostNumbers absent until a restore or recovery
  * @param outages from one entry to the next, wherever they are far apart; from level 5 on
+ * @param amendments absent until the calendars first change
  */
 public record ClusterRecord(
     String id,
@@ -32,7 +34,8 @@ public record ClusterRecord(
     @JsonAlias("upgraded_at") Levels levels,
     @Micros long stampedFrom,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LostNumbers lostNumbers,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TimeRange> outages) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TimeRange> outages,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Calendars amendments) {
   public ClusterRecord {
     lost = lost == null ? List.of() : List.copyOf(lost);
     outages = outages == null ? List.of() : List.copyOf(outages);
@@ -43,19 +46,68 @@ public record ClusterRecord(
 
   public ClusterRecord withClock(ClockHistory changed) {
     return new ClusterRecord(
-        id, shards, copies, createdAt, lost, changed, levels, stampedFrom, lostNumbers, outages);
+        id,
+        shards,
+        copies,
+        createdAt,
+        lost,
+        changed,
+        levels,
+        stampedFrom,
+        lostNumbers,
+        outages,
+        amendments);
   }
 
   public ClusterRecord without(TimeRange forgotten) {
     List<TimeRange> all = Stream.concat(lost.stream(), Stream.of(forgotten)).toList();
     return new ClusterRecord(
-        id, shards, copies, createdAt, all, clock, levels, stampedFrom, lostNumbers, outages);
+        id,
+        shards,
+        copies,
+        createdAt,
+        all,
+        clock,
+        levels,
+        stampedFrom,
+        lostNumbers,
+        outages,
+        amendments);
   }
 
   public ClusterRecord withOutage(TimeRange outage) {
     List<TimeRange> all = Stream.concat(outages.stream(), Stream.of(outage)).toList();
     return new ClusterRecord(
-        id, shards, copies, createdAt, lost, clock, levels, stampedFrom, lostNumbers, all);
+        id,
+        shards,
+        copies,
+        createdAt,
+        lost,
+        clock,
+        levels,
+        stampedFrom,
+        lostNumbers,
+        all,
+        amendments);
+  }
+
+  public Calendars calendars() {
+    return amendments == null ? Calendars.NONE : amendments;
+  }
+
+  public ClusterRecord withCalendars(Calendars changed) {
+    return new ClusterRecord(
+        id,
+        shards,
+        copies,
+        createdAt,
+        lost,
+        clock,
+        levels,
+        stampedFrom,
+        lostNumbers,
+        outages,
+        changed);
   }
 
   /** For how long it had been down at an acceptance time; 0 if it was up. */
@@ -72,7 +124,17 @@ public record ClusterRecord(
   public ClusterRecord withoutLostNumbers(boolean ofNewModels, List<String> gated) {
     LostNumbers numbers = LostNumbers.in(lost, ofNewModels, gated);
     return new ClusterRecord(
-        id, shards, copies, createdAt, lost, clock, levels, stampedFrom, numbers, outages);
+        id,
+        shards,
+        copies,
+        createdAt,
+        lost,
+        clock,
+        levels,
+        stampedFrom,
+        numbers,
+        outages,
+        amendments);
   }
 
   /** The id, version or epoch that follows {@code last}. */
@@ -91,7 +153,8 @@ public record ClusterRecord(
         levels.raisedTo(level, time),
         stampedFrom,
         lostNumbers,
-        outages);
+        outages,
+        amendments);
   }
 
   /** The level whose formats are written now. */

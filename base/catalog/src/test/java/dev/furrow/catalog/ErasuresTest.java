@@ -25,7 +25,8 @@ class ErasuresTest {
             .mapToObj(key -> Erasure.of(CREATED, "borrower", EntityKey.of(key), timeOf(key)))
             .<Change>map(Change.AddErasure::new)
             .toList();
-    var cluster = new ClusterRecord("c", 1, 1, CREATED, null, null, null, Times.NEVER, null, null);
+    var cluster =
+        new ClusterRecord("c", 1, 1, CREATED, null, null, null, Times.NEVER, null, null, null);
     // In the order of a restore.
     Catalog catalog = Catalog.EMPTY.with(erasures).with(List.of(new Change.PutCluster(cluster)));
     byte[] image = catalog.encode();

@@ -25,11 +25,13 @@ public final class LocalDays {
   public static final LocalDays UTC = of("Z");
 
   private final String text;
+  private final String zone;
   private final ZoneRules rules;
   private final @Nullable ZoneOffset fixed;
 
   private LocalDays(String text) {
     this.text = text;
+    zone = text.substring(0, text.indexOf(' '));
     rules = ZoneRulesText.parse(text.substring(text.indexOf(' ') + 1));
     fixed = rules.isFixedOffset() ? rules.getOffset(Instant.EPOCH) : null;
   }
@@ -51,9 +53,13 @@ public final class LocalDays {
     return text;
   }
 
+  public String zone() {
+    return zone;
+  }
+
   @Override
   public String toString() {
-    return text.substring(0, text.indexOf(' '));
+    return zone;
   }
 
   public static boolean areWhole(long span) {

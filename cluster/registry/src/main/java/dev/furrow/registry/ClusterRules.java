@@ -47,7 +47,8 @@ final class ClusterRules {
             deliberation.since(Level.V0_3) ? Levels.from(deliberation.level()) : Levels.FIRST,
             Times.NEVER,
             null,
-            List.of()),
+            List.of(),
+            null),
         Token.FIRST_ADMINISTRATOR);
     return deliberation.done();
   }

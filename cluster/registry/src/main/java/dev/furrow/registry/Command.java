@@ -31,6 +31,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.LocalDays;
 import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -486,6 +487,9 @@ public sealed interface Command {
 
   /** Says that no shard has a posted row of a source that an earlier release created. */
   record ReportNoHttpRows(int tableId) implements Internal {}
+
+  /** Gives a zone's rules as a node's Java has them, in a release of the time zone database. */
+  record ReportZoneRules(String release, LocalDays days) implements Internal {}
 
   /** Says that the shards had no row past an event time when an erasure was accepted. */
   record BoundErasure(@Micros long at, long newestEvent) implements Internal {}

@@ -22,7 +22,8 @@ final class Migrations {
       List.of(
           // One line each, in the order in which they run.
           new Step(Level.V0_4, FieldRules::migrate),
-          new Step(Level.V0_4, GapRules::openForOldRejects));
+          new Step(Level.V0_4, GapRules::openForOldRejects),
+          new Step(Level.V0_5, CalendarRules::adoptZones));
 
   private Migrations() {}
 

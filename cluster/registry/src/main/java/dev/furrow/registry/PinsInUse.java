@@ -47,9 +47,7 @@ final class PinsInUse {
       }
       Feature own = catalog.feature(ref);
       if (!(pins.get(own.ref()) instanceof Pin known) || known.feature().ago() < ref.ago()) {
-        pins.put(
-            own.ref(),
-            new Pin(version, new Feature(own.ref(), own.view(), own.index(), ref.ago())));
+        pins.put(own.ref(), new Pin(version, own.withAgo(ref.ago())));
         own.state().uses().forEach(used -> waiting.add(used.within(ref)));
       }
     }

@@ -62,7 +62,8 @@ final class RestoreRules {
             command.origin().levels(),
             command.origin().stampedFrom(),
             null,
-            command.origin().outages());
+            command.origin().outages(),
+            command.origin().amendments());
     if (deliberation.since(Level.V0_4)) {
       cluster = cluster.withoutLostNumbers(/* ofNewModels= */ true, List.of());
     } else if (command.thorough()) {

@@ -17,7 +17,6 @@ import dev.furrow.catalog.views.View;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Field;
 import dev.furrow.core.Level;
-import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import java.time.Duration;
@@ -162,8 +161,7 @@ final class ViewChanges {
                 Times.NEVER,
                 aggregates.lastField(id, features.get(index), source),
                 List.of(),
-                deliberation.since(Level.V0_5) ? source.days() : null,
-                deliberation.since(Level.V0_5) && source.isBatchSource()));
+                deliberation.since(Level.V0_5) ? source.days() : null));
   }
 
   private View stored(StoredView declared, @Nullable View before, List<String> edits) {
@@ -189,8 +187,7 @@ final class ViewChanges {
         table.id(),
         table.schema().entityColumn(),
         before,
-        index ->
-            new FeatureState(deliberation.time, deliberation.time, index, List.of(), null, false));
+        index -> new FeatureState(deliberation.time, deliberation.time, index, List.of(), null));
   }
 
   private View derived(DerivedView declared, @Nullable View before) {
@@ -251,23 +248,8 @@ final class ViewChanges {
             plan.invalid(id, "derived features nest at most " + MAX_DERIVATION_DEPTH + " deep");
           }
           return new FeatureState(
-              deliberation.time,
-              deliberation.time,
-              TableHistory.NO_FIELD,
-              used,
-              sharedDays(used),
-              false);
+              deliberation.time, deliberation.time, TableHistory.NO_FIELD, used, null);
         });
-  }
-
-  /** Under {@code ago}, a derived feature's event time goes with that of what it uses. */
-  private @Nullable LocalDays sharedDays(List<FeatureRef> uses) {
-    List<LocalDays> all =
-        uses.stream()
-            .flatMap(ref -> Stream.ofNullable(feature(ref).state().days()))
-            .distinct()
-            .toList();
-    return all.size() == 1 ? all.getFirst() : null;
   }
 
   /** Whether it gives the name of the time that is read to something else. */

@@ -11,11 +11,14 @@ import dev.furrow.catalog.views.Window;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +105,7 @@ final class Availability {
   private final @Nullable WeakReference<Catalog> onlyFor;
 
   private final Group[] groups;
+  private final Int2ObjectMap<Need> needs = new Int2ObjectOpenHashMap<>();
 
   /** The needs as if all were published with the last, which leaves only a few different ones. */
   private final Need[] strictest;
@@ -122,6 +126,7 @@ final class Availability {
         byNeed.entrySet().stream()
             .map(e -> new Group(e.getKey(), e.getValue().stream().mapToInt(i -> i).toArray()))
             .toArray(Group[]::new);
+    byNeed.forEach((need, indexes) -> indexes.forEach(index -> needs.put((int) index, need)));
     long published = byNeed.keySet().stream().mapToLong(Need::publishedAt).max().orElse(0);
     onlyFor = published == Times.NEVER ? new WeakReference<>(catalog) : null;
     strictest =
@@ -147,6 +152,11 @@ final class Availability {
       suspects = known;
     }
     return known;
+  }
+
+  /** What this edition of a plan needs for the values that another has grouped. */
+  Need needOf(Group other) {
+    return Objects.requireNonNull(needs.get(other.indexes()[0]));
   }
 
   Group[] groups() {

@@ -73,7 +73,8 @@ public final class Evaluator {
       long asOf,
       Inputs inputs) {
     try {
-      return readServed(new Read(plan, catalog, store, entity, eventTime), asOf, inputs);
+      Plan edition = plan.at(catalog, asOf, asOf);
+      return readServed(new Read(edition, catalog, store, entity, eventTime), asOf, inputs);
     } finally {
       release(plan);
     }
@@ -104,10 +105,10 @@ public final class Evaluator {
   /** Optional: fetches what a {@link #read} of the same entity and times will need. */
   public void prefetch(
       Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long eventTime, long asOf) {
-    Read read = new Read(plan, catalog, store, entity, eventTime);
+    Read read = new Read(plan.at(catalog, asOf, asOf), catalog, store, entity, eventTime);
     Sight sight = Sight.at(asOf, catalog::loadStates);
     // Whatever this looks at has left the processor's cache by the time that the disk answers.
-    if (!plan.isLikelyToNeedNoRuns() || !aggregates.prefetchRecords(read, sight)) {
+    if (!read.plan().isLikelyToNeedNoRuns() || !aggregates.prefetchRecords(read, sight)) {
       prefetch(read, sight);
     }
   }
@@ -156,26 +157,33 @@ public final class Evaluator {
       long snapshot,
       Inputs inputs) {
     try {
+      Read read = new Read(plan.at(catalog, time, time), catalog, store, entity, eventTime);
       return readForTraining(
-          new Read(plan, catalog, store, entity, eventTime), time, snapshot, inputs);
+          read, read.by(plan.at(catalog, time, snapshot)), time, snapshot, inputs);
     } finally {
       release(plan);
     }
   }
 
-  private Values readForTraining(Read read, long time, long snapshot, Inputs inputs) {
+  /** A simulation takes each source as it is fed at the snapshot. */
+  private Values readForTraining(
+      Read read, Read simulation, long time, long snapshot, Inputs inputs) {
     Catalog catalog = read.catalog();
     read.requireKept(time);
     Availability availability = begin(read, inputs);
     Sight served = Sight.at(time, catalog::loadStates);
     Hindsight hindsight = new Hindsight(catalog, time, snapshot, servedTables, simulatedTables);
     for (Availability.Group group : availability.inDoubtWithHindsight(catalog, read.time(), time)) {
-      hindsight.judge(group, gapsOf(read, time), served, modes);
+      Availability.Need simulated = simulation.plan().availability(catalog).needOf(group);
+      hindsight.judge(group, simulated, gapsOf(read, time), served, modes);
     }
     prefetch(
         read, simulatedTables.isEmpty() ? served : hindsight.simulation(TableHistory.NO_FIELD));
     readTables(read, snapshot, served, Modes.AS_SERVED);
-    hindsight.simulate(modes, sight -> readTables(read, snapshot, sight, Modes.SIMULATING));
+    if (!simulatedTables.isEmpty() && !simulation.plan().equals(read.plan())) {
+      prefetch(simulation, hindsight.simulation(TableHistory.NO_FIELD));
+    }
+    hindsight.simulate(modes, sight -> readTables(simulation, snapshot, sight, Modes.SIMULATING));
     return finish(read, availability, served, snapshot);
   }
 
@@ -306,7 +314,7 @@ public final class Evaluator {
   public static void expect(
       Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time, long snapshot) {
     expectArchived(
-        new Read(plan, catalog, store, entity, time),
+        new Read(plan.at(catalog, time, snapshot), catalog, store, entity, time),
         Hindsight.simulation(catalog, time, snapshot, TableHistory.NO_FIELD));
   }
 

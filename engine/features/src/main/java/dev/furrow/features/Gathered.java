@@ -4,6 +4,7 @@ import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -119,16 +120,33 @@ public record Gathered(List<byte[]> parts) {
         : EntityKey.of(new String(text, StandardCharsets.UTF_8));
   }
 
+  /** A part's values, of which each is taken from another reading of it. */
+  public static byte[] pick(PlanPart part, List<byte[]> byCalendar) {
+    List<Bytes.Reader> readings = byCalendar.stream().map(Bytes.Reader::new).toList();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    for (int calendar : part.calendarOf()) {
+      byte[] values = byCalendar.get(calendar);
+      int left = readings.get(calendar).remaining();
+      readings.forEach(Gathered::skip);
+      out.write(values, values.length - left, left - readings.get(calendar).remaining());
+    }
+    return out.toByteArray();
+  }
+
   private static Bytes.Reader seek(byte[] values, int column) {
     Bytes.Reader in = new Bytes.Reader(values);
     for (int passed = 0; passed < column; passed++) {
-      int head = in.int8();
-      if (STATUSES[head & STATUS] == Status.PRESENT) {
-        in.raw((head & (TEXT | WIDE)) == 0 ? Long.BYTES : in.count());
-      }
-      in.raw((head & TIMED) == 0 ? 0 : 2 * Long.BYTES);
+      skip(in);
     }
     return in;
+  }
+
+  private static void skip(Bytes.Reader in) {
+    int head = in.int8();
+    if (STATUSES[head & STATUS] == Status.PRESENT) {
+      in.raw((head & (TEXT | WIDE)) == 0 ? Long.BYTES : in.count());
+    }
+    in.raw((head & TIMED) == 0 ? 0 : 2 * Long.BYTES);
   }
 
   /** Copies each value to its place. One that was found through a link has the link's marks too. */

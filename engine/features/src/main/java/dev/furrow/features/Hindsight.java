@@ -53,8 +53,17 @@ final class Hindsight {
     return lastSight;
   }
 
-  /** Decides how a group that is in doubt is read. */
-  void judge(Availability.Group group, GapEffect.Read read, Sight served, Modes modes) {
+  /**
+   * Decides how a group that is in doubt is read.
+   *
+   * @param simulated its need under the feed that its source has at the snapshot
+   */
+  void judge(
+      Availability.Group group,
+      Availability.Need simulated,
+      GapEffect.Read read,
+      Sight served,
+      Modes modes) {
     Availability.Need need = group.need();
     GapEffect effect = read.harm(need, time, table -> table.at(time), served);
     if (effect != GapEffect.NOT_AVAILABLE) {
@@ -65,7 +74,7 @@ final class Hindsight {
       return;
     }
     Sight sight = simulation(need.field());
-    effect = read.harm(need, snapshot, table -> table.simulated(time, snapshot), sight);
+    effect = read.harm(simulated, snapshot, table -> table.simulated(time, snapshot), sight);
     modes.assign(group, Modes.SIMULATED, effect);
     simulatedTables.set(need.tableId());
     if (effect != GapEffect.NOT_AVAILABLE) {

@@ -1,6 +1,8 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.views.Feature;
+import dev.furrow.catalog.views.FeatureDays;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
@@ -9,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts the features that a plan does not read for its subject into {@link PlanPart}s. */
@@ -16,6 +19,7 @@ final class PartsBuilder {
   /** Each is a call to a shard, for every request. */
   private static final int MAX_PARTS = 64;
 
+  /** Its days are those of the definition, so that every node and edition has the same parts. */
   private record Role(
       List<String> keyColumns, PlanPart.@Nullable Link link, long ago, LocalDays days) {}
 
@@ -30,12 +34,13 @@ final class PartsBuilder {
 
   /** Has a feature of one key gathered to a place, and says where among the parts it is. */
   PlanPart.Link add(FeatureRef ref, PlanPart.@Nullable Link link, int place) {
+    FeatureDays days = daysOf(ref, ref.ago());
     Role role =
         new Role(
             catalog.keyTypes(List.of(ref.plain())),
             link,
             ref.ago(),
-            catalog.feature(ref).withAgo(ref.ago()).daysOfAgo());
+            Objects.requireNonNullElse(days.defined(), LocalDays.UTC));
     Draft draft =
         drafts.computeIfAbsent(
             role, _ -> new Draft(drafts.size(), new ArrayList<>(), new ArrayList<>()));
@@ -52,18 +57,32 @@ final class PartsBuilder {
 
   /** Each comes after the part that has its link. */
   List<PlanPart> build(PlanCompiler.Detail detail) {
-    List<PlanPart> parts = new ArrayList<>();
-    drafts.forEach(
-        (role, draft) ->
-            parts.add(
-                new PlanPart(
-                    role.keyColumns(),
-                    role.link(),
-                    role.ago(),
-                    role.days(),
-                    List.copyOf(draft.refs()),
-                    draft.places().stream().mapToInt(i -> i).toArray(),
-                    PlanPart.specOf(detail, draft.refs()))));
-    return List.copyOf(parts);
+    return drafts.entrySet().stream()
+        .map(one -> build(one.getKey(), one.getValue(), detail))
+        .toList();
+  }
+
+  private PlanPart build(Role role, Draft draft, PlanCompiler.Detail detail) {
+    Map<FeatureDays, Integer> calendars = new LinkedHashMap<>();
+    List<Integer> calendarOf = new ArrayList<>();
+    for (FeatureRef ref : draft.refs()) {
+      calendarOf.add(calendars.computeIfAbsent(daysOf(ref, role.ago()), _ -> calendars.size()));
+    }
+    return new PlanPart(
+        role.keyColumns(),
+        role.link(),
+        role.ago(),
+        List.copyOf(calendars.keySet()),
+        List.copyOf(calendarOf),
+        List.copyOf(draft.refs()),
+        draft.places().stream().mapToInt(i -> i).toArray(),
+        PlanPart.specOf(detail, draft.refs()));
+  }
+
+  private FeatureDays daysOf(FeatureRef ref, long ago) {
+    Feature feature = catalog.feature(ref);
+    return LocalDays.areWhole(ago) && feature.aggregate() != null
+        ? feature.days()
+        : FeatureDays.UTC;
   }
 }

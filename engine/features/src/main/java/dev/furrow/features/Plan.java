@@ -2,6 +2,7 @@ package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
+import dev.furrow.catalog.views.Counting;
 import dev.furrow.catalog.views.View;
 import dev.furrow.catalog.views.Window;
 import dev.furrow.core.FeatureRef;
@@ -121,6 +122,7 @@ public final class Plan {
   private final List<PlanPart> parts;
   private final List<String> otherTypes;
   private final List<Availability.Subject> subjects;
+  private final PlanEditions editions;
   private volatile @Nullable Availability availability;
 
   // Threads race on these, which only decide what is fetched ahead.
@@ -154,6 +156,12 @@ public final class Plan {
     inputReaders = new Inputs.Readers(inputs);
     subjects = compiled.subjects();
     characters = compiled.characters();
+    editions = new PlanEditions(this, sourceIds, compiled);
+  }
+
+  /** The same values and parts, with the windows of those instants; see {@link Counting#of}. */
+  Plan at(Catalog catalog, long asOf, long fedAt) {
+    return editions.at(catalog, asOf, fedAt);
   }
 
   Footprint footprint() {

@@ -9,6 +9,7 @@ import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.definitions.ViewDefinition;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.views.Counting;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.Window;
 import dev.furrow.core.ErrorCode;
@@ -60,6 +61,13 @@ final class PlanCompiler {
     }
   }
 
+  /**
+   * What a plan is compiled from.
+   *
+   * @param ownKey the entity types that make up the key for which the plan itself is evaluated
+   */
+  record Order(List<ModelSpec.Input> columns, List<String> ownKey, Detail detail) {}
+
   private record StoredField(int index, int field) {}
 
   private record StoredDraft(long ttl, List<StoredField> fields) {}
@@ -83,18 +91,30 @@ final class PlanCompiler {
   private final PartsBuilder parts;
   private final Map<Earlier, Integer> earlierTimes = new HashMap<>();
   private final Map<FeatureRef, PlanPart.Link> links = new HashMap<>();
+  private final Order order;
+  private final long asOf;
+  private final long fedAt;
+  private final Map<FeatureRef, Counting> countings = new HashMap<>();
+  private final Map<FeatureRef, Optional<LocalDays>> sharedDays = new HashMap<>();
   private int characters;
   private int limitedCharacters;
 
-  /**
-   * @param ownKey the entity types that make up the key for which the plan itself is evaluated
-   */
+  /** For the catalog's newest instant. */
   PlanCompiler(Catalog catalog, List<ModelSpec.Input> columns, List<String> ownKey, Detail detail) {
-    this.ownKey = ownKey;
+    this(catalog, new Order(columns, ownKey, detail), Times.NEVER, Times.NEVER);
+  }
+
+  /** See {@link Counting#of} for the two instants. */
+  PlanCompiler(Catalog catalog, Order order, long asOf, long fedAt) {
+    this.order = order;
+    this.asOf = asOf;
+    this.fedAt = fedAt;
+    ownKey = order.ownKey();
+    List<ModelSpec.Input> columns = order.columns();
     refs = columns.stream().map(ModelSpec.Input::ref).toList();
     parts = new PartsBuilder(catalog);
     this.catalog = catalog;
-    this.detail = detail;
+    detail = order.detail();
     checkSize(refs.size());
     types = new ArrayList<>(Collections.nCopies(refs.size(), FieldType.LONG));
     for (int index = 0; index < refs.size(); index++) {
@@ -211,7 +231,7 @@ final class PlanCompiler {
       count(feature, aggregate.of());
     }
     Aggregation aggregation = Aggregation.of(aggregate, source.schema());
-    Window window = Window.of(aggregate, feature.state(), source.origin());
+    Window window = Window.of(aggregate, countingOf(feature), source.origin());
     scans
         .computeIfAbsent(
             new ScanKey(source.id(), aggregation.aggregator().outgrowsPages(), window.ending()),
@@ -261,12 +281,46 @@ final class PlanCompiler {
         ? time
         : earlierTimes.computeIfAbsent(
             new Earlier(
-                new Expr.Variable(time, FieldType.TIMESTAMP), derived.ago(), derived.daysOfAgo()),
+                new Expr.Variable(time, FieldType.TIMESTAMP),
+                derived.ago(),
+                daysOf(derived).orElse(LocalDays.UTC)),
             earlier -> {
               int index = newIndex(FieldType.TIMESTAMP);
               derivations.add(new Plan.Derivation(index, earlier, new int[] {time}));
               return index;
             });
+  }
+
+  private Counting countingOf(Feature aggregate) {
+    return countings.computeIfAbsent(
+        aggregate.ref(), _ -> catalog.featureAt(aggregate, asOf, fedAt).counting());
+  }
+
+  /** Under {@code ago}, a derived feature's event time goes with that of what it uses. */
+  private Optional<LocalDays> daysOf(Feature feature) {
+    if (feature.aggregate() != null) {
+      return Optional.ofNullable(countingOf(feature).days());
+    }
+    Optional<LocalDays> shared = sharedDays.get(feature.ref());
+    if (shared == null) {
+      List<LocalDays> all =
+          feature.state().uses().stream()
+              .flatMap(used -> daysOf(catalog.feature(used)).stream())
+              .distinct()
+              .toList();
+      shared = all.size() == 1 ? Optional.of(all.getFirst()) : Optional.empty();
+      sharedDays.put(feature.ref(), shared);
+    }
+    return shared;
+  }
+
+  Order order() {
+    return order;
+  }
+
+  /** All that it took from the two instants. */
+  Map<FeatureRef, Counting> countings() {
+    return Map.copyOf(countings);
   }
 
   private int placeOfTime() {

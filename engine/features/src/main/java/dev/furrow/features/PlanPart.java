@@ -1,8 +1,8 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.views.FeatureDays;
 import dev.furrow.core.FeatureRef;
-import dev.furrow.core.LocalDays;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param keyColumns the entity types whose keys make up its own
  * @param link where its key comes from, if not from the request
  * @param ago in microseconds
- * @param days the calendar in which that counts
+ * @param calendars the different ones in which that counts
+ * @param calendarOf for each feature, the index of its own among those
  * @param refs all plain
  * @param places for each of those, its place among the plan's values
  * @param spec the text from which any node compiles it; see {@link #compile}
@@ -23,16 +24,19 @@ public record PlanPart(
     List<String> keyColumns,
     @Nullable Link link,
     long ago,
-    LocalDays days,
+    List<FeatureDays> calendars,
+    List<Integer> calendarOf,
     List<FeatureRef> refs,
     int[] places,
     String spec) {
   /** A value of an earlier part. */
   public record Link(FeatureRef feature, int part, int column) {}
 
-  /** The event time at which it is read for a request at {@code time}. */
-  public long readAt(long time) {
-    return days.minus(time, ago);
+  /** The event time at which one calendar's features are read for a request at {@code time}. */
+  public long readAt(int calendar, Catalog catalog, long time, long asOf) {
+    return ago == 0
+        ? time
+        : calendars.get(calendar).minus(time, ago, catalog.cluster().calendars(), asOf);
   }
 
   static String specOf(PlanCompiler.Detail detail, List<FeatureRef> refs) {

@@ -22,6 +22,10 @@ record Read(
         catalog.erasures().of(plan.ownKey).erasedAt(entity, Times.NEVER));
   }
 
+  Read by(Plan edition) {
+    return new Read(edition, catalog, store, entity, time, erasedAt);
+  }
+
   /** Summaries and live folds may then hold rows that no longer count. */
   boolean wasErased() {
     return erasedAt != Times.BEGINNING;
@@ -34,7 +38,7 @@ record Read(
 
   /** Throws GONE if the entity was erased after the instant. */
   void requireKept(long asOf) {
-    if (erasedAt > asOf) {
+    if (wasErased()) {
       catalog.erasures().of(plan.ownKey).requireKept(entity, asOf);
     }
   }

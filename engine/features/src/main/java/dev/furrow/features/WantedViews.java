@@ -6,8 +6,10 @@ import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.views.Counting;
 import dev.furrow.catalog.views.View;
 import dev.furrow.catalog.views.Window;
+import dev.furrow.core.FeatureRef;
 import dev.furrow.core.ViewId;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +19,6 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -83,8 +84,12 @@ final class WantedViews<P> {
   private static Stream<Wanted> featuresOf(View view, Catalog catalog) {
     List<Aggregate> all = ((AggregatedView) view.definition()).features();
     long origin = catalog.table(view.tableId()).origin();
-    return IntStream.range(0, all.size())
-        .mapToObj(i -> new Wanted(all.get(i), Window.of(all.get(i), view.states().get(i), origin)));
+    return all.stream()
+        .map(
+            one -> {
+              Counting counting = catalog.feature(new FeatureRef(view.id(), one.name())).counting();
+              return new Wanted(one, Window.of(one, counting, origin));
+            });
   }
 
   private static Set<ViewId> pinned(Catalog catalog) {

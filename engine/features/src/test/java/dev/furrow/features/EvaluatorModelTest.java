@@ -63,6 +63,8 @@ class EvaluatorModelTest {
   /** Whether only loads feed the source, so that windows end where they do. */
   private boolean batch;
 
+  private boolean isDaily;
+
   static IntStream seeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("furrow.seeds", 6));
   }
@@ -171,9 +173,12 @@ class EvaluatorModelTest {
     random = new Random(3000 + seed);
     lending = new RandomLending(random).mostlyNarrow();
     batch = true;
+    isDaily = seed % 2 == 0;
     try (Shard opened = new Shard(folder)) {
       shard = opened;
-      shard.define(RandomLending.BATCH_SOURCE);
+      shard.define(
+          RandomLending.BATCH_SOURCE.replace(
+              "feed: batch", "feed: batch\n    max_lag: " + (isDaily ? "36h" : "12h")));
       addView();
       load(new TimeRange(0, shard.now() - Times.DAY), fresh(2_000, shard.now() - 6 * Times.DAY));
       List<Long> labels = new ArrayList<>();
@@ -411,7 +416,7 @@ class EvaluatorModelTest {
   private void checkTraining(long label) {
     Values row = shard.train(Plan.compile(shard.catalog(), refs), 0, label, shard.now());
     List<Event> visible = visible(0, label);
-    End end = new End(label, loadedThrough(label));
+    End end = new End(label, loadedThrough(label), isDaily);
     assertThat(row.isDegraded()).isFalse();
     for (int i = 0; i < refs.size(); i++) {
       NaiveAggregate aggregate = aggregates.get(i);
@@ -654,7 +659,7 @@ class EvaluatorModelTest {
 
   private void check(long entity, long time, long asOf) {
     List<Event> visible = visible(entity, asOf);
-    End end = batch ? new End(time, loadedThrough(asOf)) : new End(time);
+    End end = batch ? new End(time, loadedThrough(asOf), isDaily) : new End(time);
     Plan lasting = plans.computeIfAbsent(refs.size(), _ -> Plan.compile(shard.catalog(), refs));
     // The second read of a busy key starts a live fold.
     List<List<String>> scored =

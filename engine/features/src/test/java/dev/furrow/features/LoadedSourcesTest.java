@@ -10,7 +10,6 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
-import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -159,16 +158,18 @@ class LoadedSourcesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "midnights in a week")
   void aWeekHasSevenMidnightsOnceItsSourceIsDeclaredBatch() {
     start(CAUGHT_UP, Level.NEWEST);
     String atMidnight = rows(-30, -10).replace("T12:", "T00:");
     shard.load("s", LOAD, new TimeRange(day(-30), day(-10)), null, atMidnight);
+    long streaming = shard.now();
+    String served = read(day(-10), streaming);
     source(BATCH);
     view(2);
 
     assertThat(shown(shard.read(plan(2), 1, shard.now(), shard.now()))).isEqualTo("7, 86400.0");
     assertThat(read(shard.now(), shard.now())).as("midnights in a week").isEqualTo("7, 86400.0");
+    assertThat(read(day(-10), streaming)).isEqualTo(served);
   }
 
   @Test

@@ -8,11 +8,14 @@ import static dev.furrow.features.Shard.START;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.furrow.catalog.Catalog;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.LocalDays;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
+import dev.furrow.registry.Command;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -22,10 +25,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch source whose twin is loaded on time. The calendar is the oracle of what a week has. */
 class LoadedTwinTest extends Twins {
@@ -148,9 +153,14 @@ class LoadedTwinTest extends Twins {
   @ParameterizedTest
   @MethodSource("seeds")
   void aWeekOfRowsDatedAtMidnightHasItsSevenDaysInEveryZone(int seed) {
-    open(seed, Level.NEWEST);
+    open(seed, seed % 2 == 0 ? Level.V0_4 : Level.NEWEST);
     pickZone();
+    if (seed % 3 == 0) {
+      String stream = "watermark: caught_up, complete_from: 2027-01-01T00:00:00Z";
+      whole.define(ledger("").replace("feed: batch, max_lag: 9000d", stream));
+    }
     whole.define(ledger(""));
+    finishUpgrade(whole);
     List<LocalDate> days = LocalDate.of(2026, 2, 1).datesUntil(LocalDate.of(2026, 11, 20)).toList();
     days.forEach(day -> add(midnight(day)));
 
@@ -169,7 +179,6 @@ class LoadedTwinTest extends Twins {
   }
 
   @Test
-  @KnownBug(failsWith = "days in the week before noon")
   void andInASourceWithoutAZone() {
     open(0, Level.NEWEST);
     zone = ZoneId.of("UTC");
@@ -199,7 +208,7 @@ class LoadedTwinTest extends Twins {
   }
 
   @Test
-  void aFeatureKeepsItsDaysThroughAnUpgradeAndAChangeOfZone() {
+  void aFeatureTakesItsSourcesDaysAtTheUpgradeAndKeepsThemThroughAChangeOfZone() {
     open(0, Level.V0_4);
     finishUpgrade(lossy);
     both(shard -> shard.define(ledger("")));
@@ -207,13 +216,102 @@ class LoadedTwinTest extends Twins {
     end.minusDays(20).datesUntil(end).forEach(day -> add(midnight(day)));
     both(shard -> load(shard, midnight(end.minusDays(20)), midnight(end)));
     pass(HOUR);
+    long before = now;
+    Plan compiledBefore = whole.plan("booked@v1:hopping");
     finishUpgrade(whole);
     zone = ZoneId.of("Asia/Tokyo");
     both(shard -> shard.define(ledger("")));
 
-    assertThat(served(whole, "booked@v1:hopping", 0, now, now)).isEqualTo("8");
+    pass(HOUR);
+    assertThat(served(whole, "booked@v1:hopping", 0, before, before)).isEqualTo("8");
+    assertThat(trained(whole, "booked@v1:hopping", 0, before)).isEqualTo("8");
+    assertThat(served(whole, "booked@v1:hopping", 0, now, now)).isEqualTo("7");
+    assertThat(shown(() -> whole.read(compiledBefore, 0, now, now))).isEqualTo("7");
     assertThat(served(lossy, "booked@v1:hopping", 0, now, now)).isEqualTo("7");
     assertThat(served(lossy, "booked@v1:days", 0, midnight(end.minusDays(1)), now)).isEqualTo("7");
+  }
+
+  @Test
+  void aNewLawCountsFromWhenItIsKnownAndNoOlderJavaUndoesIt() {
+    open(0, Level.NEWEST);
+    whole.define(ledger(""));
+    LocalDays former = LocalDays.of("Europe/London");
+    whole.submit(new Command.ReportZoneRules("2026a", former));
+    zone = ZoneId.of("Europe/Paris");
+    LocalDays lawful =
+        LocalDays.parse(LocalDays.of(zone.getId()).text().replace("/Paris ", "/London "));
+    LocalDate end = LocalDate.of(2026, 4, 2);
+    end.minusDays(20).datesUntil(end).forEach(day -> add(midnight(day)));
+    long before = load(whole, midnight(end.minusDays(20)), midnight(end));
+    long time = midnight(end.minusDays(2)) + 12 * HOUR;
+    String ref = "booked@v1:hopping_total";
+    String served = served(whole, ref, 0, time, before);
+
+    whole.submit(new Command.ReportZoneRules("2026b", lawful));
+    whole.submit(new Command.ReportZoneRules("2026a", former));
+
+    assertThat(served(whole, ref, 0, time, whole.now()))
+        .isEqualTo("" + (17 + 18))
+        .isNotEqualTo(served);
+    assertThat(served(whole, ref, 0, time, before)).isEqualTo(served);
+    assertThat(Catalog.decode(whole.catalog().encode()).cluster())
+        .isEqualTo(whole.catalog().cluster());
+    assertThat(whole.catalog().audit().getLast().detail()).isEqualTo("from 2026a to 2026b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSourceThatIsLoadedHourlyKeepsTodaysRowsUnderADailyHop(boolean saysSo) {
+    open(0, Level.V0_4);
+    whole.define(ledger("").replace("9000d", saysSo ? "3h" : "2d"));
+    add(START - 3 * HOUR);
+    for (int hours = saysSo ? 1 : 3; hours > 0; hours--) {
+      load(whole, FIRST, START - hours * HOUR);
+    }
+    finishUpgrade(whole);
+    whole.define(ledger(""));
+    pass(HOUR);
+
+    assertThat(served(whole, "booked@v1:hopping", 0, now, now)).isEqualTo("1");
+  }
+
+  @Test
+  void onePartOfAnOlderModelCountsAgoInEachFeaturesOwnDays() {
+    open(0, Level.V0_4);
+    whole.define(ledger(""));
+    whole.define(
+        ledger("")
+            .replace("ledger", "utc")
+            .replace("booked", "plain")
+            .replace("Europe/London", "UTC"));
+    long time = Times.parse("2026-03-30T12:00:00Z");
+    add(time - 2 * DAY + 30 * MINUTE);
+    TimeRange range = new TimeRange(time - 9 * DAY, time);
+    List.of("ledger", "utc")
+        .forEach(source -> whole.load(source, LoadState.Kind.LOAD, range, null, within(range)));
+    PlanPart part =
+        whole.plan("plain@v1:hours ago 2d", "booked@v1:hours ago 2d").parts().getFirst();
+    long before = whole.now();
+    finishUpgrade(whole);
+
+    assertThat(gathered(part, time, before)).containsExactly("0", "0");
+    assertThat(gathered(part, time, whole.now())).containsExactly("0", "1");
+  }
+
+  private List<String> gathered(PlanPart part, long time, long asOf) {
+    Plan alone = PlanPart.compile(whole.catalog(), part.spec());
+    List<byte[]> byCalendar =
+        IntStream.range(0, part.calendars().size())
+            .mapToLong(calendar -> part.readAt(calendar, whole.catalog(), time, asOf))
+            .mapToObj(at -> Gathered.encode(whole.read(alone, 0, at, asOf)))
+            .toList();
+    Inputs inputs = Inputs.NONE.with(new Gathered(List.of(Gathered.pick(part, byCalendar))));
+    Plan plan =
+        Plan.compile(
+            whole.catalog(), part.refs().stream().map(ref -> ref.earlier(part.ago())).toList());
+    return Shard.shown(
+        whole.evaluator.read(
+            plan, whole.catalog(), whole.store, EntityKey.of(0), time, asOf, inputs));
   }
 
   private void pickZone() {
@@ -253,6 +351,7 @@ class LoadedTwinTest extends Twins {
           - {name: booked, version: 1, team: cards, source: ledger, features: {
               total: {agg: sum, of: amount, window: 3d}, hours: {agg: count, window: 6h},
               idle: {agg: time_since_last, window: 2d},
+              hopping_total: {agg: sum, of: amount, window: 2d, hop: 1d},
               days: {agg: count, window: 7d}, hopping: {agg: count, window: 7d, hop: 1d}}}
         """
         .formatted(zone, schedule);

@@ -33,10 +33,11 @@ record NaiveAggregate(
   /**
    * @param time that is read
    * @param loadedTo the end of a batch source's loads, or else {@link Times#NEVER}
+   * @param isDaily whether that source may lag by a day
    */
-  record End(long time, long loadedTo) {
+  record End(long time, long loadedTo, boolean isDaily) {
     End(long time) {
-      this(time, Times.NEVER);
+      this(time, Times.NEVER, false);
     }
   }
 
@@ -78,8 +79,15 @@ record NaiveAggregate(
     if (end.loadedTo() == Times.NEVER) {
       return eventTime <= end.time() && isAfterStart(eventTime, end.time());
     }
-    long until = Math.min(end.time() + 1, end.loadedTo());
+    long until = until(end);
     return eventTime < until && isAfterStart(eventTime, hop == 0 ? until - 1 : until);
+  }
+
+  private long until(End end) {
+    long until = Math.min(end.time() + 1, end.loadedTo());
+    return end.isDaily() && hop != 0 && hop % Times.DAY == 0
+        ? until / Times.DAY * Times.DAY
+        : until;
   }
 
   private boolean isAfterStart(long eventTime, long time) {
@@ -91,7 +99,7 @@ record NaiveAggregate(
 
   /** Fails unless that is the value at a time, or as near as an approximate one must be. */
   void check(Object actual, List<Event> visible, End end) {
-    long time = Math.min(end.time(), end.loadedTo());
+    long time = Math.min(end.time(), until(end));
     List<Event> events = passing(visible, end);
     int first = newest == 0 ? 0 : Math.max(0, events.size() - newest);
     Object expected = value(withValues(events.subList(first, events.size())), time);

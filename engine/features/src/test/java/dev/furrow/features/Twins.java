@@ -82,6 +82,7 @@ abstract class Twins {
         ref,
         entity,
         time,
+        asOf,
         (plan, key, at, inputs) ->
             shard.evaluator.read(plan, shard.catalog(), shard.store, key, at, asOf, inputs));
   }
@@ -92,12 +93,14 @@ abstract class Twins {
         ref,
         entity,
         label,
+        label,
         (plan, key, at, inputs) ->
             shard.evaluator.train(
                 plan, shard.catalog(), shard.store, key, at, label, shard.now(), inputs));
   }
 
-  private static String read(Shard shard, String ref, int entity, long time, Reading reading) {
+  private static String read(
+      Shard shard, String ref, int entity, long time, long asOf, Reading reading) {
     Plan plan = shard.plan(ref);
     EntityKey own = EntityKey.of(entity);
     return shown(
@@ -110,7 +113,9 @@ abstract class Twins {
             parts.add(
                 key == null
                     ? Gathered.unlinked(part, link, parts.get(link.part()))
-                    : Gathered.encode(reading.of(alone, key, part.readAt(time), Inputs.NONE)));
+                    : Gathered.encode(
+                        reading.of(
+                            alone, key, part.readAt(0, shard.catalog(), time, asOf), Inputs.NONE)));
           }
           return reading.of(plan, own, time, Inputs.NONE.with(new Gathered(parts)));
         });

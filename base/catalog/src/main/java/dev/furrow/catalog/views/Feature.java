@@ -9,6 +9,7 @@ import dev.furrow.core.FeatureRef;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,24 +17,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index its place among the view's features, which for a stored view is its field
  * @param ago how many microseconds before a request's event time it is read, by what pins it
+ * @param counting that of its catalog's newest instant, unless another was asked for
  */
-public record Feature(FeatureRef ref, View view, int index, long ago) implements Needed.Reach {
+public record Feature(FeatureRef ref, View view, int index, long ago, Counting counting)
+    implements Needed.Reach {
   public Feature(FeatureRef ref, View view, int index) {
-    this(ref, view, index, 0);
+    this(ref, view, index, 0, Counting.PLAIN);
   }
 
   /** The event time at which it is read for a request at {@code time}. */
   public long readAt(long time) {
-    return daysOfAgo().minus(time, ago);
+    return Objects.requireNonNullElse(counting.days(), LocalDays.UTC).minus(time, ago);
   }
 
-  /** The calendar in which its {@code ago} counts. */
-  public LocalDays daysOfAgo() {
-    return LocalDays.areWhole(ago) && state().days() instanceof LocalDays own ? own : LocalDays.UTC;
+  public FeatureDays days() {
+    return new FeatureDays(view.tableId(), state().definedAt(), state().days());
+  }
+
+  public Feature withCounting(Counting other) {
+    return other.equals(counting) ? this : new Feature(ref, view, index, ago, other);
   }
 
   public Feature withAgo(long micros) {
-    return new Feature(ref, view, index, micros);
+    return new Feature(ref, view, index, micros, counting);
   }
 
   /** What a request at {@code time} needs of its table, which holds that much at {@code asOf}. */
@@ -71,7 +77,7 @@ public record Feature(FeatureRef ref, View view, int index, long ago) implements
 
   @Override
   public @Nullable Window window() {
-    return aggregate() instanceof Aggregate own ? Window.of(own, state(), Times.BEGINNING) : null;
+    return aggregate() instanceof Aggregate own ? Window.of(own, counting, Times.BEGINNING) : null;
   }
 
   /** Whether it reads a field of its table. */

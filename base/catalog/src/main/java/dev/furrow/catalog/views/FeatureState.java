@@ -1,6 +1,5 @@
 package dev.furrow.catalog.views;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Micros;
@@ -13,24 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param publishedAt when its backfill was published; {@code definedAt} if it needs none
  * @param lastField the highest index among the fields that it reads, which decides its coverage
  * @param uses the features that a derived feature's expression names
- * @param days the zone whose days its window, its hop and an {@code ago} count: that of its source
- *     when it was defined. Absent before release 0.5.0.
- * @param overLoads whether it was defined over a batch source, from that release on. Its window
- *     then leaves out a load's end, as the load does.
+ * @param days those of an aggregate's source when it was defined. Absent before release 0.5.0.
  */
 public record FeatureState(
     @Micros long definedAt,
     @Micros long publishedAt,
     int lastField,
     List<FeatureRef> uses,
-    @Nullable LocalDays days,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean overLoads) {
+    @Nullable LocalDays days) {
   public FeatureState {
     uses = List.copyOf(uses);
   }
 
   public FeatureState published(long time) {
-    return new FeatureState(
-        definedAt, Math.min(publishedAt, time), lastField, uses, days, overLoads);
+    return new FeatureState(definedAt, Math.min(publishedAt, time), lastField, uses, days);
   }
 }

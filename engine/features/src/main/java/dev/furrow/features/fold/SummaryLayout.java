@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.catalog.views.Counting;
 import dev.furrow.catalog.views.Window;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.LocalDays;
@@ -91,8 +92,8 @@ public final class SummaryLayout {
     long hop = in.int64();
     long origin = in.int64();
     return hop < 0
-        ? new Window(length, ~hop, origin, LocalDays.parse(in.string()), false)
-        : new Window(length, hop, origin, null, false);
+        ? new Window(length, ~hop, origin, LocalDays.parse(in.string()), Counting.Feed.STREAM)
+        : new Window(length, hop, origin, null, Counting.Feed.STREAM);
   }
 
   /** The event time at which a window's edge ends, and its pages take over. */

@@ -10,6 +10,7 @@ import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.core.CompositeKey;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
@@ -43,7 +44,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -284,21 +287,32 @@ public final class Explainer {
                 key,
                 part.link() == null ? null : part.link().feature(),
                 part.ago() == 0 ? null : Duration.of(part.ago(), ChronoUnit.MICROS));
-        var order =
-            new RowsBehind.Order(
-                key,
-                whose,
-                part.refs(),
-                part.readAt(then),
-                then,
-                question.now(),
-                question.events(),
-                question.tables());
-        byte[] rows = Futures.await(rowsOfPart.on(key, question.now(), Json.bytes(order)));
-        EXACT.readTree(rows).forEach(whole.withArrayProperty("rows")::add);
+        for (var read : byTimeRead(part, then).entrySet()) {
+          var order =
+              new RowsBehind.Order(
+                  key,
+                  whose,
+                  read.getValue(),
+                  read.getKey(),
+                  then,
+                  question.now(),
+                  question.events(),
+                  question.tables());
+          byte[] rows = Futures.await(rowsOfPart.on(key, question.now(), Json.bytes(order)));
+          EXACT.readTree(rows).forEach(whole.withArrayProperty("rows")::add);
+        }
       }
     }
     return Json.bytes(whole);
+  }
+
+  private Map<Long, List<FeatureRef>> byTimeRead(PlanPart part, long asOf) {
+    Map<Long, List<FeatureRef>> refs = new LinkedHashMap<>();
+    for (int i = 0; i < part.refs().size(); i++) {
+      long time = part.readAt(part.calendarOf().get(i), timeline.catalog(), asOf, asOf);
+      refs.computeIfAbsent(time, _ -> new ArrayList<>()).add(part.refs().get(i));
+    }
+    return refs;
   }
 
   private Explanation explainHere(ShardStore store, Question question, Judge judge) {

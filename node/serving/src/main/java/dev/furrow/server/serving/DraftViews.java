@@ -82,13 +82,7 @@ public record DraftViews(List<View> views, String digest) {
         .subList(before == null ? 0 : before.states().size(), states.size())
         .replaceAll(
             one ->
-                new FeatureState(
-                    one.definedAt(),
-                    time,
-                    one.lastField(),
-                    one.uses(),
-                    one.days(),
-                    one.overLoads()));
+                new FeatureState(one.definedAt(), time, one.lastField(), one.uses(), one.days()));
     return view.withStates(states);
   }
 

@@ -1,5 +1,6 @@
 package dev.furrow.server.serving;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.core.CompositeKey;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
@@ -25,13 +26,17 @@ import dev.furrow.server.serving.PartReader.Lookup;
 import dev.furrow.server.serving.PartReader.Order;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -212,7 +217,8 @@ public final class Gatherer {
   public Others probe(Plan plan, ShardStore store, EntityKey anyone, long asOf) {
     List<Column> columns = new ArrayList<>();
     for (PlanPart part : plan.parts()) {
-      Answer answer = reader.probe(part, store, new Lookup(anyone, part.readAt(asOf), asOf));
+      long time = part.readAt(0, timeline.catalog(), asOf, asOf);
+      Answer answer = reader.probe(part, store, new Lookup(anyone, time, asOf));
       columns.add(new Column(new EntityKey[] {anyone}, new Answer[] {answer}));
     }
     return join(plan, columns, 0);
@@ -284,14 +290,58 @@ public final class Gatherer {
       Order order,
       Ticket ticket,
       boolean mayEvaluate) {
-    return Rerouting.start(
-        timeline, map -> read(map, part, asks, column, order, ticket, mayEvaluate));
+    BiFunction<LongList, Column, CompletableFuture<Column>> readAt =
+        (times, into) ->
+            Rerouting.start(
+                timeline, map -> read(map, part, asks, times, into, order, ticket, mayEvaluate));
+    if (part.calendars().size() == 1) {
+      return readAt.apply(timesOf(part, 0, asks), column);
+    }
+    // Calendars disagree only across a change of the clocks, so this is mostly one reading too.
+    Map<LongList, CompletableFuture<Column>> readings = new HashMap<>();
+    List<CompletableFuture<Column>> byCalendar = new ArrayList<>();
+    for (int calendar = 0; calendar < part.calendars().size(); calendar++) {
+      byCalendar.add(
+          readings.computeIfAbsent(
+              timesOf(part, calendar, asks),
+              times -> readAt.apply(times, new Column(column.keys(), column.answers().clone()))));
+    }
+    return readings.size() == 1
+        ? byCalendar.getFirst()
+        : CompletableFuture.allOf(byCalendar.toArray(CompletableFuture[]::new))
+            .thenApply(
+                _ -> pick(part, byCalendar.stream().map(CompletableFuture::join).toList(), column));
+  }
+
+  private LongList timesOf(PlanPart part, int calendar, List<Ask> asks) {
+    Catalog catalog = timeline.catalog();
+    LongList times = new LongArrayList(asks.size());
+    asks.forEach(ask -> times.add(part.readAt(calendar, catalog, ask.eventTime(), ask.asOf())));
+    return times;
+  }
+
+  private static Column pick(PlanPart part, List<Column> byCalendar, Column into) {
+    Arrays.setAll(
+        into.answers(),
+        row -> pick(part, byCalendar.stream().map(one -> one.answers()[row]).toList()));
+    return into;
+  }
+
+  private static Answer pick(PlanPart part, List<Answer> byCalendar) {
+    List<byte[]> values = byCalendar.stream().map(Answer::values).toList();
+    return values.stream().anyMatch(Gathered::isGone)
+        ? Answer.GONE
+        : new Answer(
+            Gathered.pick(part, values),
+            byCalendar.stream().map(Answer::lag).reduce(Feeds.Lag::worse).orElseThrow(),
+            byCalendar.stream().distinct().mapToLong(Answer::nanos).sum());
   }
 
   private CompletableFuture<Column> read(
       ShardMap map,
       PlanPart part,
       List<Ask> asks,
+      LongList times,
       Column column,
       Order order,
       Ticket ticket,
@@ -304,9 +354,7 @@ public final class Gatherer {
             byShard.computeIfAbsent(
                 map.shardOf(key), _ -> new Share(new ArrayList<>(), new ArrayList<>()));
         share.rows().add(row);
-        share
-            .lookups()
-            .add(new Lookup(key, part.readAt(asks.get(row).eventTime()), asks.get(row).asOf()));
+        share.lookups().add(new Lookup(key, times.getLong(row), asks.get(row).asOf()));
       }
     }
     List<CompletableFuture<?>> calls = new ArrayList<>();

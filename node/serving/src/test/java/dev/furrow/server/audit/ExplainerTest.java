@@ -40,7 +40,8 @@ class ExplainerTest {
             Levels.from(Level.NEWEST),
             Times.NEVER,
             null,
-            List.of());
+            List.of(),
+            null);
     Catalog catalog =
         Catalog.EMPTY.with(
             List.of(new Change.PutCluster(cluster), new Change.AddModelVersion(version)));

@@ -1,0 +1,65 @@
+package dev.furrow.features;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.ClusterRecord;
+import dev.furrow.catalog.views.Counting;
+import dev.furrow.core.FeatureRef;
+import dev.furrow.core.Times;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan, as compiled for each way in which its aggregates have {@linkplain Counting counted time}.
+ * There is nearly always one.
+ */
+final class PlanEditions {
+  /**
+   * The instants that share an edition. No source goes back from loads to a stream, so their number
+   * tells which they are.
+   */
+  private record Era(long calendarsSince, int loadedSources) {}
+
+  private record Found(Era era, Plan plan) {}
+
+  private final PlanCompiler.Order order;
+  private final Map<FeatureRef, Counting> first;
+  private final int[] sourceIds;
+  private final Map<Map<FeatureRef, Counting>, Plan> byCountings = new HashMap<>();
+  private final Map<Era, Found> byEra = new HashMap<>();
+  private volatile @Nullable Found last;
+
+  PlanEditions(Plan plan, int[] sourceIds, PlanCompiler compiled) {
+    this.sourceIds = sourceIds;
+    order = compiled.order();
+    first = compiled.countings();
+    byCountings.put(first, plan);
+  }
+
+  Plan at(Catalog catalog, long asOf, long fedAt) {
+    ClusterRecord cluster = catalog.cluster();
+    long since = cluster.calendars().lastChangeBy(asOf);
+    int loaded = 0;
+    for (int id : sourceIds) {
+      loaded += Counting.loadedSince(catalog.table(id), cluster, fedAt) == Times.BEGINNING ? 0 : 1;
+    }
+    Found found = last;
+    if (found == null || found.era.calendarsSince != since || found.era.loadedSources != loaded) {
+      found = find(new Era(since, loaded), catalog, asOf, fedAt);
+      last = found;
+    }
+    return found.plan;
+  }
+
+  private synchronized Found find(Era era, Catalog catalog, long asOf, long fedAt) {
+    return byEra.computeIfAbsent(era, _ -> new Found(era, compile(catalog, asOf, fedAt)));
+  }
+
+  private Plan compile(Catalog catalog, long asOf, long fedAt) {
+    Map<FeatureRef, Counting> countings = new HashMap<>(first);
+    countings.replaceAll(
+        (ref, _) -> catalog.featureAt(catalog.feature(ref), asOf, fedAt).counting());
+    return byCountings.computeIfAbsent(
+        countings, _ -> new Plan(new PlanCompiler(catalog, order, asOf, fedAt)));
+  }
+}
