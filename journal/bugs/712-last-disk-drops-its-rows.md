@@ -15,9 +15,9 @@ A recovery takes that catalog whole, and each shard's position from the survivor
 
 **What is left.**
 
-- A later catalog is refused if any shard lacks what was accepted by then, or it could show half a load. A store that flushed under it then still stops. A log with that catalog would strand the other shard: the rows are on no disk. `SalvageTest.aShardThatFlushedUnderSuchACatalogGoesOn` is expected to fail.
+- If a shard lacks what was accepted by a later catalog, that is taken only when a store has flushed under it, and no change since the log rests on rows: a published load, a split, a model, a baseline, a gate's result or a page of the annex. Otherwise it could show half a load, so such a store still stops. `SalvageTest.soItDoesIfThatCatalogPublishedALoad` is expected to fail.
 - The disk can't tell an entry that the others acknowledged from one that they refused in an epoch which it never heard of. Both are kept, under the recovery's gap.
-- In a larger cluster other copies survive and may disagree, so it still goes by the log.
+- In a larger cluster other copies survive and may disagree, so it still goes by the log. It would have to fence and ask every node before its first entry, which was not built. `SalvageTest.aLargerCluster…` is expected to fail.
 - A store that comes from a peer can be ahead of the feed for a moment. A definition in that moment, with both other disks lost in it, is not covered.
 
 **Tests.** `SalvageTest`; `LastDiskTest`, which had expected the row to be gone.

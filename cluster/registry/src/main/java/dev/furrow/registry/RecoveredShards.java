@@ -44,7 +44,14 @@ record RecoveredShards(
   /** The copy's cuts were all committed. The log's stand only where they can follow those. */
   private long adoptCuts(Salvage.Copy copy) {
     long logged = ledger.position(copy.shard());
-    if (salvage.catalog() == null
+    // Instants before the lost time were answered with those entries.
+    boolean lacksProved =
+        ledger.retained(copy.shard()).stream()
+                .filter(cut -> lost.contains(cut.time()))
+                .mapToLong(Cut::from)
+                .reduce(logged, Math::min)
+            > copy.timed();
+    if ((salvage.catalog() == null || lacksProved)
         && logged > copy.timed()
         && ledger.retained(copy.shard()).stream()
             .noneMatch(cut -> cut.to() > copy.timed() && cut.time() <= copy.time())) {

@@ -1,12 +1,14 @@
 package dev.furrow.replication.node;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.Salvage;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.DataPlace;
 import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.CorruptStoreException;
@@ -19,7 +21,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +52,7 @@ public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implemen
                         copy ->
                             copy.timed()
                                 >= kept.positions().getOrDefault(copy.shard(), Long.MAX_VALUE));
-        if (hasAllThatItRestsOn) {
+        if (hasAllThatItRestsOn || isNeededAndSafe(kept.catalog(), logged, proved, copies)) {
           return new Salvage(
               kept.catalog().encode(), copies, cutAt(copies, Math.max(logEnd, kept.time())));
         }
@@ -59,6 +63,40 @@ public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implemen
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * A store that flushed under a later catalog can't go on without it. Another shard's missing rows
+   * are then just lost, under the recovery's gap, unless a change since the log rests on them.
+   */
+  private boolean isNeededAndSafe(
+      Catalog kept, Catalog logged, long proved, List<Salvage.Copy> copies) throws IOException {
+    boolean isNeeded = false;
+    for (ShardPlacement shard : kept.placements()) {
+      isNeeded |= furthestStore(shard.shard(), kept).time() > proved;
+    }
+    return isNeeded
+        && copies.size() == kept.placements().size()
+        && restingOnRows(logged).containsAll(restingOnRows(kept));
+  }
+
+  private static Set<Change> restingOnRows(Catalog catalog) {
+    return catalog.asChanges().stream()
+        .filter(
+            change ->
+                switch (change) {
+                  // A recovery abandons those that are pending.
+                  case Change.PutLoad(var load) -> load.state().publishedAt() != Times.NEVER;
+                  // Artifacts, baselines and the annex are rows too.
+                  case Change.PutSplits _,
+                      Change.AddModelVersion _,
+                      Change.PutBaseline _,
+                      Change.AddGateResult _,
+                      Change.AnnexAudit _ ->
+                      true;
+                  default -> false;
+                })
+        .collect(Collectors.toSet());
   }
 
   /** The first instant that no store has passed. */

@@ -3,12 +3,15 @@ package dev.furrow.replication.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.core.DataPlace;
 import dev.furrow.core.Futures;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.registry.Command;
+import dev.furrow.registry.Result;
 import dev.furrow.replication.simulation.Events;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.ShardStore;
@@ -159,8 +162,53 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug(failsWith = "a is stopping")
   void aShardThatFlushedUnderSuchACatalogGoesOn() throws IOException {
+    goOnAfterFlushingUnder(() -> cluster.commit(new Command.Note("later", "", "", null)));
+
+    cluster.makePrimary(0, "b");
+    write("b");
+    assertThat(store("a", 0).position()).as("writes in the shard that lost one").isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug(failsWith = "a is stopping")
+  void soItDoesIfThatCatalogPublishedALoad() throws IOException {
+    goOnAfterFlushingUnder(
+        () -> {
+          var begin =
+              new Command.BeginLoad(
+                  Events.SCHEMA.name(),
+                  LoadState.Kind.PATCH,
+                  new TimeRange(0, Times.DAY),
+                  null,
+                  List.of(),
+                  "a slip");
+          long id = cluster.commit(begin).result(Result.LoadChanged.class).id();
+          cluster.commit(new Command.SealLoad(id));
+          cluster
+              .commit(new Command.PublishLoad(id, cluster.time(), LoadReport.EMPTY, 0, true))
+              .result(Result.LoadChanged.class);
+        });
+  }
+
+  @Test
+  @KnownBug(failsWith = "writes after the recovery")
+  void aLargerClusterKeepsTheRowsThatItsLogLacks() throws IOException {
+    cluster.close();
+    cluster = new HostCluster(folder.resolve("four nodes"));
+    cluster.found(1, 3, "a", "b", "c", "d");
+    log = cluster.snapshot();
+    write("a");
+    awaitOnDisk(1);
+
+    recover();
+
+    assertThat(cluster.catalog().placement(0).currentEpoch().start())
+        .as("writes after the recovery")
+        .isEqualTo(1);
+  }
+
+  private void goOnAfterFlushingUnder(Runnable lostChange) throws IOException {
     cluster.close();
     cluster = new HostCluster(folder.resolve("two shards"));
     cluster.found(2, 3, "a", "b", "c");
@@ -170,7 +218,7 @@ class SalvageTest {
     assertThat(store("a", 1).hasStreamedRows(TABLE)).isTrue();
     cluster.stop("a");
     write("b"); // Shard 0's rows, which a never gets.
-    cluster.commit(new Command.Note("later", "", "", null));
+    lostChange.run();
     cluster.stopAll();
     cluster.start("a");
     Futures.await(store("a", 1).flush());
