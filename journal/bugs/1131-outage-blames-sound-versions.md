@@ -14,4 +14,5 @@
 
 **Cost.** Within five minutes of an interruption, a stale refusal looks up two past watermarks, or up to 256 if its feed has long been behind.
 
-**Left.** Interruptions are not stored, so a node that has restarted since can't excuse a candidate for an earlier one. That can fail a gate, and never passes one. It would take a record of outages in the registry (`OutageLagTest.thatOutlastsARestart`).
+**After a restart** a node had forgotten its interruptions, so its replay could fail a candidate. For a moment that it missed or forgot, it now goes by the registry's outages.
+From level 5 on a change of primary is among them, with no length, at most once in 5 s. The registry can't tell a planned one from a failure, so both excuse a feed that stopped just then. `OutageLagTest.thatOutlastsARestart` and `CutsTest` show it.

@@ -2,6 +2,7 @@ package dev.furrow.registry;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
+import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.Partitions;
@@ -11,6 +12,7 @@ import dev.furrow.catalog.tables.LagRules;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
 /** Which moves of shards and partitions are safe. Which are wise is for their proposer to say. */
 final class PlacementRules {
   private static final int MAX_PARTITIONS = 10_000;
+  private static final long ONE_FAILOVER = 5 * Times.SECOND;
 
   private PlacementRules() {}
 
@@ -45,7 +48,26 @@ final class PlacementRules {
     placed.values().stream()
         .filter(shard -> !shard.equals(catalog.placement(shard.shard())))
         .forEach(shard -> deliberation.change(new Change.PutPlacement(shard)));
+    if (deliberation.since(Level.V0_5)
+        && placed.values().stream().anyMatch(shard -> changesPrimary(catalog, shard))) {
+      noteFailover(deliberation);
+    }
     return deliberation.done();
+  }
+
+  private static boolean changesPrimary(Catalog catalog, ShardPlacement next) {
+    return catalog.placement(next.shard()).currentEpoch() instanceof Epoch was
+        && next.currentEpoch() instanceof Epoch is
+        && is.processId() != was.processId();
+  }
+
+  /** As an outage of no length, which marks no value, but tells gates why a feed lagged. */
+  private static void noteFailover(Deliberation deliberation) {
+    ClusterRecord cluster = deliberation.soFar().cluster();
+    long now = deliberation.time;
+    if (cluster.outages().isEmpty() || now - cluster.outages().getLast().to() > ONE_FAILOVER) {
+      deliberation.change(new Change.PutCluster(cluster.withOutage(new TimeRange(now, now))));
+    }
   }
 
   private static ShardPlacement startEpoch(

@@ -4,6 +4,7 @@ import static dev.furrow.registry.Harness.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.Cut;
 import dev.furrow.catalog.shards.Epoch;
@@ -12,6 +13,7 @@ import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Json;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,15 @@ class CutsTest {
     return cluster
         .internal(new Command.Tick(List.of(new ShardProgress(0, epoch, durable, timesSynced))))
         .cuts();
+  }
+
+  @Test
+  void aFailoverIsRecordedAndIsNoDowntime() {
+    place(new PlacementStep.NewEpoch(0, 1, "b", 22, FOUNDERS));
+
+    ClusterRecord record = cluster.catalog().cluster();
+    assertThat(record.outages()).containsExactly(new TimeRange(cluster.now(), cluster.now()));
+    assertThat(record.downFor(cluster.now())).isZero();
   }
 
   @Test

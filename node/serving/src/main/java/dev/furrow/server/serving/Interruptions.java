@@ -6,6 +6,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.TimeRange;
 import dev.furrow.server.models.Feeds;
 import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.server.node.Watermarks;
@@ -38,7 +39,15 @@ public final class Interruptions {
   private static final int MOST_STEPS_BACK = 128;
 
   /** By the steady clock. */
-  private record Span(long from, long to, boolean isOutage) {
+  record Span(long from, long to, boolean isOutage) {
+    static Span failover(long nanos) {
+      return new Span(nanos - FAILOVER, nanos + FAILOVER, false);
+    }
+
+    static Span recorded(long from, long to) {
+      return from == to ? failover(to) : new Span(from, to, true);
+    }
+
     /** Before that, this node can't know whether the others were well. */
     boolean wasSeenBy(long nanos) {
       return to - nanos <= SHORTEST + (isOutage ? 0 : FAILOVER);
@@ -64,8 +73,7 @@ public final class Interruptions {
 
   void noteWell(long nanos, int live) {
     List<Span> seen = spansAt(nanos);
-    spans =
-        live < liveNodes ? plus(seen, new Span(nanos - FAILOVER, nanos + FAILOVER, false)) : seen;
+    spans = live < liveNodes ? plus(seen, Span.failover(nanos)) : seen;
     liveNodes = live;
     wellAt = nanos;
   }
@@ -90,8 +98,10 @@ public final class Interruptions {
       long tolerated) {
     long nanos = System.nanoTime() - MICROSECONDS.toNanos(timeline.now() - asOf);
     Catalog catalog = timeline.catalog();
+    List<Span> known = knownAt(nanos, asOf, catalog.cluster().outages());
     if (lag.micros() == Long.MAX_VALUE
-        || nanos - spansAt(System.nanoTime()).getLast().to > MOST_GRACE
+        || known.isEmpty()
+        || nanos - known.getLast().to > MOST_GRACE
         || !(catalog.findTable(lag.table()) instanceof Table table)) {
       return false;
     }
@@ -99,7 +109,7 @@ public final class Interruptions {
     // One that is catching up has passed the point at which it stopped, so follow it back.
     long point = asOf - lag.micros();
     for (int step = 0; step < MOST_STEPS_BACK && point != ShardStore.NO_WATERMARK; step++) {
-      if (explain(nanos, asOf - point, tolerated)
+      if (explain(known, nanos, asOf - point, tolerated)
           && watermarkAt.applyAsLong(point + tolerated) >= point) {
         return true;
       }
@@ -112,12 +122,28 @@ public final class Interruptions {
     return false;
   }
 
+  /** For a moment that this node missed or has forgotten, the registry's record stands in. */
+  List<Span> knownAt(long nanos, long asOf, List<TimeRange> outages) {
+    List<Span> own = spansAt(nanos);
+    boolean wasAway =
+        own.stream()
+            .anyMatch(span -> span.isOutage && nanos - span.from > 0 && !span.wasSeenBy(nanos));
+    if (!wasAway && !own.isEmpty() && own.getFirst().wasSeenBy(nanos)) {
+      return own;
+    }
+    LongUnaryOperator steady = time -> nanos + MICROSECONDS.toNanos(time - asOf);
+    return outages.stream()
+        .map(one -> Span.recorded(steady.applyAsLong(one.from()), steady.applyAsLong(one.to())))
+        .filter(span -> span.wasSeenBy(nanos))
+        .toList();
+  }
+
   /** Whether a feed kept up until an interruption, and has not had its time to recover since. */
-  boolean explain(long nanos, long behindForMicros, long toleratedMicros) {
+  static boolean explain(List<Span> known, long nanos, long behindForMicros, long toleratedMicros) {
     long behindFor = MICROSECONDS.toNanos(behindForMicros);
     long excess = behindFor - MICROSECONDS.toNanos(toleratedMicros);
     long downSince = 0;
-    for (Span span : spansAt(nanos).reversed()) {
+    for (Span span : known.reversed()) {
       if (span.wasSeenBy(nanos)) {
         if (nanos - span.to > behindFor) {
           return false;

@@ -2,7 +2,9 @@ package dev.furrow.server.serving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -10,13 +12,18 @@ class InterruptionsTest {
   private static final long SECOND = 1_000_000_000;
 
   private final Interruptions seen = new Interruptions(0);
+  private List<TimeRange> recorded = List.of();
 
   private void wellBetween(int from, int to, int liveNodes) {
     IntStream.rangeClosed(from, to).forEach(second -> seen.noteWell(second * SECOND, liveNodes));
   }
 
   private boolean excusesAt(int now, int watermark) {
-    return seen.explain(now * SECOND, (now - watermark) * Times.SECOND, 5 * Times.SECOND);
+    return Interruptions.explain(
+        seen.knownAt(now * SECOND, now * Times.SECOND, recorded),
+        now * SECOND,
+        (now - watermark) * Times.SECOND,
+        5 * Times.SECOND);
   }
 
   @Test
@@ -63,10 +70,30 @@ class InterruptionsTest {
   }
 
   @Test
+  void theRegistrysRecordStandsInBeforeItsStartAndWhileItWasAway() {
+    wellBetween(0, 1_000, 3);
+    wellBetween(2_000, 2_010, 3);
+    long failover = 1_002 * Times.SECOND;
+    recorded =
+        List.of(
+            new TimeRange(-600 * Times.SECOND, -70 * Times.SECOND),
+            new TimeRange(failover, failover));
+
+    assertThat(excusesAt(-60, -600)).isTrue();
+    assertThat(excusesAt(-60, -700)).as("stopped before").isFalse();
+    assertThat(excusesAt(1_010, 1_000)).isTrue();
+    assertThat(excusesAt(1_100, 1_000)).as("never came back").isFalse();
+  }
+
+  @Test
   void soDoARestartAndAFailover() {
     wellBetween(0, 10, 1);
     assertThat(excusesAt(10, -3_600)).isTrue();
-    assertThat(seen.explain(10 * SECOND, Long.MAX_VALUE, 0)).as("never delivered").isFalse();
+    assertThat(
+            Interruptions.explain(
+                seen.knownAt(10 * SECOND, 0, recorded), 10 * SECOND, Long.MAX_VALUE, 0))
+        .as("never delivered")
+        .isFalse();
 
     wellBetween(11, 1_000, 3);
     wellBetween(1_001, 1_003, 2);

@@ -11,7 +11,6 @@ import dev.furrow.client.Request;
 import dev.furrow.client.Response;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
-import dev.furrow.testing.KnownBug;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -84,7 +83,6 @@ class OutageLagTest {
 
   @Test
   @Order(Integer.MAX_VALUE)
-  @KnownBug(failsWith = "the gate after a second restart")
   void thatOutlastsARestart() {
     await().atMost(Duration.ofMinutes(1)).until(() -> score("gated").succeeded());
     awaitGateRunOn(2);
