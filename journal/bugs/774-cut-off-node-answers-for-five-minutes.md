@@ -10,11 +10,11 @@
 
 **Not chosen.** Acknowledging only once the grace is over: with one node down, each revocation would take five minutes.
 
-Status names tables and models, so only administrators get it then.
+That view is then only for administrators, and `/metrics` gives only the series that need no token.
 
-**What stays.** For five minutes, a revoked administrator can see such a node's status, and any revoked token its topology, time and metrics.
-The node has the same state whether or not a token was revoked elsewhere, so it could refuse them only by refusing every operator, client and alert during an outage.
+**What no fix can do.** For five minutes, a revoked administrator can see such a node's status and topology.
+Take two histories: in one the other nodes are down, and in the other they are beyond a cut link and revoke the token. The node gets the same messages in both. So it either answers the revoked administrator, or refuses every administrator in every outage, when `furrow status` is how they learn what to mend.
 
 **Test.** `WithdrawnAccessTest.afterFiveSecondsAloneANodeGivesOnlyItsOwnView`.
 
-**Cost.** No past instant is read once the registry has been down for 5 s, and scores that are refused then leave no decision. Each call looks at the proof's age once more.
+**Cost.** No past instant is read once the registry has been down for 5 s, and scores that are refused then leave no decision. The series of models and teams are then missing too. Each call looks at the proof's age once more.

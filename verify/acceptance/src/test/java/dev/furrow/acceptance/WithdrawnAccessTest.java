@@ -124,6 +124,12 @@ class WithdrawnAccessTest {
         () -> {
           Thread.sleep(5_100);
           assertThat(send(to("/v1/status", other))).as("another's status").isEqualTo(503);
+          assertThat(send(to("/v1/topology", other))).as("another's topology").isEqualTo(503);
+          assertThat(
+                  HTTP.send(to("/metrics", token).build(), HttpResponse.BodyHandlers.ofString())
+                      .body())
+              .contains("furrow_")
+              .doesNotContain("team=\"");
           calls.forEach(
               (path, body) -> assertThat(status(path, body, token)).as(path).isEqualTo(503));
           assertThat(send(to("/v1/status", token))).isEqualTo(200);

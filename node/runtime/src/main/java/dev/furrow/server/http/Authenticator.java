@@ -30,7 +30,7 @@ final class Authenticator {
     boolean isNew = header == null || !header.equals(lastHeader);
     String hash = isNew ? Tokens.hashOf(header) : lastHash;
     Actor actor = tokens.actorOf(hash, header);
-    if (!route.givesOwnView.test(actor)) {
+    if (!route.givesOwnView || !actor.administrator()) {
       tokens.requireInTouch();
     }
     if (isNew) {

@@ -1,6 +1,5 @@
 package dev.furrow.server.http;
 
-import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.node.NotFoundCheck;
 import dev.furrow.timeline.Timeline;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +53,7 @@ public final class Routes {
     boolean changes;
     boolean endsWithItsCaller;
     boolean isVital;
-    Predicate<Actor> givesOwnView = _ -> false;
+    boolean givesOwnView;
     private boolean awaitsBarrier;
     int bodyLimit = DEFAULT_BODY_LIMIT;
     Function<FurrowException, Response> errors = Response::error;
@@ -93,13 +91,7 @@ public final class Routes {
     /** For a GET that gives this node's own view, or that judges the age of its answer itself. */
     public Route skipsBarrier() {
       awaitsBarrier = false;
-      givesOwnView = _ -> true;
-      return this;
-    }
-
-    /** For a view that tells more than where the nodes are. Its caller may have been revoked. */
-    public Route ifCutOffOnlyFor(Predicate<Actor> callers) {
-      givesOwnView = callers;
+      givesOwnView = true;
       return this;
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Tokens {
   private static final String SCHEME = "Bearer ";
 
-  /** How long a node that is cut off still shows its own view. */
+  /** How long a node that is cut off still shows administrators its own view. */
   private static final Duration TRUSTED_FOR = Duration.ofMinutes(5);
 
   /** A change is acknowledged once every live node has it, or else after this long. */
@@ -84,6 +84,7 @@ public final class Tokens {
     String header = request.header("authorization");
     try {
       actorOf(hashOf(header), header);
+      requireInTouch();
       return true;
     } catch (Unverified jwt) {
       return jwt.verification

@@ -116,10 +116,7 @@ public final class ClusterRoutes implements RouteGroup {
     routes.get("/v1/topology", Access.ANY_TOKEN, _ -> topology()).skipsBarrier();
     // Each look asks every node on the control lane, where a flood would hold up heartbeats.
     SharedLook<Status> status = new SharedLook<>(this::status);
-    routes
-        .get("/v1/status", Access.ANY_TOKEN, _ -> status.get())
-        .skipsBarrier()
-        .ifCutOffOnlyFor(Actor::administrator);
+    routes.get("/v1/status", Access.ANY_TOKEN, _ -> status.get()).skipsBarrier();
     routes.post("/v1/nodes/{name}/drain", Access.role(Role.ADMINISTRATOR), this::drain);
     routes.post("/v1/nodes/{name}/remove", Access.role(Role.ADMINISTRATOR), this::remove);
     routes.post("/v1/time/confirm", Access.role(Role.ADMINISTRATOR), this::confirmTime);
