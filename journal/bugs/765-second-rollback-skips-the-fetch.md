@@ -8,7 +8,8 @@
 
 **A rollback by several steps** got 503 until its history was fetched, since nodes kept only that of the version one step back. They now keep that of every holder of the last eight weeks.
 
-**Left.** An older version still waits, while the holder serves. Keeping every holder for ever would undo the archive: one aggregate without a window keeps its whole source. Moving first and reading through the cache would leave callers without scores whenever the archive is slow.
+**What no fix can do.** An older version still waits, while the holder serves. If the archive frees any disk, some rows are only there, and a version with an aggregate that has no window needs them all. No node can score it until they have come, which takes for ever if the archive is silent.
+So a rollback to it either waits, or moves the alias and leaves callers without scores. Only keeping every former holder's rows for good avoids both, and then the archive frees nothing. Any other bound than eight weeks has the same edge.
 
 **Test.** `ArchiveTest.whileItIsSilentOnlyOldReadsAndFarRollbacksAreRefused`, and `aRollbackFurtherBackFindsItsWindowsOnTheNodesWhereTheyStayForWeeks`.
 

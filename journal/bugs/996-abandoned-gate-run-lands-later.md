@@ -9,7 +9,8 @@ If that runs out too, as behind a balancer, the third is given twice the time th
 
 An attempt also says when it was sent. `Validity` refuses it if the audit log has a later change to the same subject, and a caller that is alive sends it again. So a killed client's change undoes nothing.
 
-**What no fix can do.** A client that is killed just after its last message looks the same to every node as one that waits for the answer. So that change may land, until its deadline, unless its subject changes first.
+**What no fix can do.** In any protocol, some message is the client's last before the change commits. Take two histories in which that message is slow: in one the client waits, and in the other it is killed after sending it. News of the death can be slower still, so the nodes see the same in both, and must commit in the first.
+A second phase or a lease only makes another message the last. So that change may land, until its deadline, unless its subject changes first.
 A later call that changes nothing leaves no audit entry, and does not stop it.
 
 **Rejected.** Cancelling under the idempotency key: a client gives up because it can reach no node.
