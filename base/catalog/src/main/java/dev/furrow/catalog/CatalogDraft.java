@@ -289,7 +289,7 @@ final class CatalogDraft {
     int place = erasures.size() - 1;
     // A restore may give several the same time.
     while (place >= 0
-        && erasures.get(place).at() >= erasure.at()
+        && erasures.get(place).since() >= erasure.since()
         && !erasures.get(place).isSame(erasure)) {
       place--;
     }

@@ -70,7 +70,7 @@ public record Purge(
   }
 
   public boolean finishes(Erasure erasure) {
-    return erasure.at() <= through && holdOn(erasure) == null;
+    return erasure.since() <= through && holdOn(erasure) == null;
   }
 
   public @Nullable Hold holdOn(Erasure erasure) {

@@ -54,7 +54,7 @@ public final class ErasedKeys {
                               more.stream())
                           .toList());
             });
-    long newest = added.stream().mapToLong(Erasure::at).reduce(newestAt, Math::max);
+    long newest = added.stream().mapToLong(Erasure::since).reduce(newestAt, Math::max);
     return new ErasedKeys(saltOfAll, next, newest);
   }
 
@@ -62,7 +62,7 @@ public final class ErasedKeys {
     return newestAt == Times.BEGINNING;
   }
 
-  /** {@link Times#BEGINNING} if there is none. */
+  /** The last {@link Erasure#since}, or {@link Times#BEGINNING}. */
   public long newestAt() {
     return newestAt;
   }
@@ -81,7 +81,7 @@ public final class ErasedKeys {
         continue;
       }
       Erasure one = bucket.erasures.get(i);
-      if (one.at() <= asOf
+      if (one.since() <= asOf
           && one.entityType().equals(entityType)
           && one.digest() == Erasure.digestOf(salt, key)) {
         last = Math.max(last, time.applyAsLong(one));
@@ -92,7 +92,7 @@ public final class ErasedKeys {
 
   /** The last erasure of a key with this hash, of any type, or {@link Times#BEGINNING}. */
   public long lastOfHash(long hash) {
-    return ofHash(hash).mapToLong(Erasure::at).reduce(Times.BEGINNING, Math::max);
+    return ofHash(hash).mapToLong(Erasure::since).reduce(Times.BEGINNING, Math::max);
   }
 
   /** Those of the keys with this hash, of any type. */

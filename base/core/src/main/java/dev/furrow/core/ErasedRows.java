@@ -49,6 +49,11 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
     return greatest(one -> one.takesStaged() ? one.at() : Times.BEGINNING, entity, asOf);
   }
 
+  /** The {@link Erasure#since} of that last erasure. What was read before may hold its rows. */
+  public long erasedSince(EntityKey entity, long asOf) {
+    return isEmpty() ? Times.BEGINNING : greatest(Erasure::since, entity, asOf);
+  }
+
   /** False for nearly every hash of a simple key that was never erased. */
   public boolean mayHave(long hash) {
     return keyTypes.size() > 1 || keys.hasPlaceOf(hash);
@@ -131,7 +136,7 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
 
   /** Whether the entity was erased after an acceptance time. */
   public boolean isGone(EntityKey entity, long asOf) {
-    return asOf < keys.newestAt() && erasedAt(entity, Times.NEVER) > asOf;
+    return asOf < keys.newestAt() && erasedSince(entity, Times.NEVER) > asOf;
   }
 
   /** Throws GONE if it was. The message leaves out the key, which may have come from a link. */
@@ -142,13 +147,5 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
               .formatted(
                   String.join(" or ", keyTypes), Times.format(erasedAt(entity, Times.NEVER))));
     }
-  }
-
-  /** Whether an erasure after one time, and by another, may concern an entity among some hashes. */
-  public boolean mayTouch(HashRange hashes, long after, long asOf) {
-    return after < keys.newestAt()
-        && keys.within(keyTypes.size() == 1 ? hashes : HashRange.ALL)
-            .anyMatch(
-                one -> one.at() > after && one.at() <= asOf && keyTypes.contains(one.entityType()));
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param takesStaged whether it takes rows that Furrow had but did not yet serve, as from level 5
  *     on
  * @param bound present once its shards have said how far their rows really went
+ * @param delay from {@code at} to {@link #since}
  */
 public record Erasure(
     String entityType,
@@ -24,7 +25,8 @@ public record Erasure(
     @Micros long at,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long datedAhead,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean takesStaged,
-    @Nullable Bound bound) {
+    @Nullable Bound bound,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long delay) {
   /** Another {@code datedAhead}, for the instants from {@code since} on. */
   public record Bound(@Micros long since, long datedAhead, @Nullable Bound earlier) {}
 
@@ -37,7 +39,19 @@ public record Erasure(
   }
 
   public Erasure(String entityType, int place, long digest, long at, long datedAhead) {
-    this(entityType, place, digest, at, datedAhead, false, null);
+    this(entityType, place, digest, at, datedAhead, false, null, 0);
+  }
+
+  /**
+   * The first instant that heeds it, while {@code at} says which rows it takes. They differ if a
+   * recovery had lost it, since the instants in between were answered without it.
+   */
+  public long since() {
+    return at + delay;
+  }
+
+  public Erasure repeatedAt(long instant) {
+    return new Erasure(entityType, place, digest, at, datedAhead, takesStaged, bound, instant - at);
   }
 
   /** The last event time that one of its rows may have had, by what was known at an instant. */
@@ -50,7 +64,7 @@ public record Erasure(
   }
 
   public Erasure with(@Nullable Bound other) {
-    return new Erasure(entityType, place, digest, at, datedAhead, takesStaged, other);
+    return new Erasure(entityType, place, digest, at, datedAhead, takesStaged, other, delay);
   }
 
   /** Whether values that lack a row of this time are marked, and no first bound can end that. */
@@ -68,7 +82,10 @@ public record Erasure(
 
   /** Whether they differ at most in their bounds. */
   public boolean isSame(Erasure other) {
-    return at == other.at && digest == other.digest && entityType.equals(other.entityType);
+    return at == other.at
+        && delay == other.delay
+        && digest == other.digest
+        && entityType.equals(other.entityType);
   }
 
   public static Erasure of(long salt, String entityType, EntityKey key, long at) {

@@ -3,15 +3,18 @@ package dev.furrow.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
+import dev.furrow.catalog.Purge;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
-import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,7 +69,6 @@ class LostWithdrawalsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "a row from after the key came back")
   void theRowsOfAKeyThatCameBackBeforeTheRecoveryAreSpared() {
     long sentAgainAt = cluster.time();
 
@@ -76,6 +78,21 @@ class LostWithdrawalsTest {
     assertThat(ErasedRows.covers(repeatedAt, erasedAt + 1, sentAgainAt))
         .as("the erasure takes a row from after the key came back")
         .isFalse();
+  }
+
+  @Test
+  void aPurgeFromBeforeTheConfirmationDoesNotFinishIt() {
+    long before = cluster.time();
+
+    cluster.commit(new Command.ConfirmRestore("done", withdrawn()));
+
+    Erasure repeated = Catalog.decode(cluster.catalog().encode()).allErasures().getLast();
+    assertThat(purgeAt(before).finishes(repeated)).isFalse();
+    assertThat(purgeAt(cluster.time()).finishes(repeated)).isTrue();
+  }
+
+  private static Purge purgeAt(long instant) {
+    return new Purge(instant, instant, List.of(), Map.of(), instant);
   }
 
   private List<Change> withdrawn() {

@@ -24,6 +24,7 @@ import dev.furrow.registry.Command;
 import dev.furrow.replication.Seed;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -140,6 +141,23 @@ class RestoreSimulationTest {
     assertThat(refusal).contains("the nearest instants are " + Times.format(before) + " and ");
     assertRestores(before);
     assertRestores(Times.parse(refusal.substring(refusal.lastIndexOf(' ') + 1)));
+  }
+
+  @Test
+  @KnownBug(failsWith = "an instant of the outage")
+  void anInstantOfAnOutageIsRestoredThoughAPrimaryLacksItsLog() throws IOException {
+    found(1);
+    cluster.objects.away = true;
+    cluster.write(1, LoadState.STREAMED);
+    long during = cluster.time();
+    cluster.write(1, LoadState.STREAMED);
+    cluster.trimLog(1);
+    cluster.objects.away = false;
+    settle();
+
+    assertThat(catchThrowable(() -> assertRestores(during)))
+        .as("an instant of the outage")
+        .isNull();
   }
 
   @Test
@@ -470,7 +488,9 @@ class RestoreSimulationTest {
         new Command.ConfirmRestore("done", LostWithdrawals.of(cluster.catalog(), cluster.objects)));
 
     assertThat(cluster.catalog().findToken("leaver").active()).isFalse();
-    assertThat(cluster.catalog().allErasures()).singleElement().matches(one -> one.at() > burnedAt);
+    assertThat(cluster.catalog().allErasures())
+        .singleElement()
+        .matches(one -> one.at() < burnedAt && one.since() > burnedAt);
     assertThat(cluster.catalog().readers().teams()).containsEntry("events", List.of("risk"));
   }
 

@@ -44,7 +44,7 @@ public final class ErasureRules {
     return deliberation.done();
   }
 
-  static void add(Deliberation deliberation, Command.Erase command) {
+  private static void add(Deliberation deliberation, Command.Erase command) {
     deliberation.change(
         new Change.AddErasure(
             new Erasure(
@@ -54,7 +54,8 @@ public final class ErasureRules {
                 deliberation.time,
                 lastDated(deliberation, command) - deliberation.time,
                 deliberation.since(Level.V0_5),
-                null)));
+                null,
+                0)));
     deliberation.audit(ACTION, SUBJECT, command.entityType(), command.reason());
   }
 

@@ -131,16 +131,23 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
         long reach = Math.max(one.datedAhead(), one.through(Times.NEVER) - one.at());
         added.add(
             new Erasure(
-                one.entityType(), one.place(), one.digest(), at, reach, one.takesStaged(), null));
+                one.entityType(),
+                one.place(),
+                one.digest(),
+                at,
+                reach,
+                one.takesStaged(),
+                null,
+                Math.max(0, one.since() - at)));
       }
     }
     return added.stream()
-        .sorted(Comparator.comparingLong(Erasure::at))
+        .sorted(Comparator.comparingLong(Erasure::since))
         .flatMap(
             one ->
                 Stream.of(
                     new Change.AddErasure(one),
-                    audit(one.at(), ErasureRules.ACTION, ErasureRules.SUBJECT)))
+                    audit(one.since(), ErasureRules.ACTION, ErasureRules.SUBJECT)))
         .toList();
   }
 

@@ -24,10 +24,10 @@ final class RecoveryDoubt {
     String reason = "the archive has it from before the recovery";
     for (Change change : withdrawn) {
       switch (change) {
-        case Change.AddErasure(var lost) ->
-            ErasureRules.add(
-                deliberation,
-                new Command.Erase(lost.entityType(), lost.place(), lost.digest(), reason, 0));
+        case Change.AddErasure(var lost) -> {
+          deliberation.change(new Change.AddErasure(lost.repeatedAt(deliberation.time)));
+          deliberation.audit(ErasureRules.ACTION, ErasureRules.SUBJECT, lost.entityType(), reason);
+        }
         case Change.AddAudit(var entry) when entry.action().equals(ErasureRules.ACTION) -> {}
         case Change.AddAudit(var entry) ->
             deliberation.audit(entry.action(), entry.subject(), "", reason);

@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.registry.Command;
 import dev.furrow.store.bytes.EntityCache;
 import dev.furrow.store.engine.Reader;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +58,29 @@ class ErasedViewsTest {
     assertThat(present()).isEqualTo("missing, degraded");
     shard.advanceTo(dated + 7 * DAY + 1);
     assertThat(present()).isEqualTo("missing");
+  }
+
+  @Test
+  void anErasureThatIsRepeatedAfterARecoveryTakesOnlyWhatItFirstTook() {
+    define("feed: stream, watermark: caught_up, complete_from: 2026-01-01T00:00:00Z");
+    long known = shard.stream("bureau@v1", row(START));
+    Erasure lost =
+        Erasure.of(shard.catalog().cluster().createdAt(), "borrower", KEY, START + MINUTE);
+    shard.advanceTo(START + 3 * MINUTE);
+    shard.submit(new Command.RecoverRegistry(known, "two disks burned"));
+    long sentAgain = shard.stream("bureau@v1", row(START + 2 * MINUTE).replace("700", "500"));
+
+    shard.submit(new Command.ConfirmRestore("done", List.of(new Change.AddErasure(lost))));
+
+    assertThat(present()).startsWith("500");
+    Values old =
+        caching.read(plan, shard.catalog(), shard.store, KEY, START + 1, shard.now(), Inputs.NONE);
+    assertThat(Shard.shown(old)).containsExactly("missing");
+    assertThatThrownBy(
+            () ->
+                caching.read(
+                    plan, shard.catalog(), shard.store, KEY, START + 1, sentAgain, Inputs.NONE))
+        .hasMessageContaining("erased");
   }
 
   private void define(String feed) {

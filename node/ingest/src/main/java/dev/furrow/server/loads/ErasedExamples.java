@@ -30,7 +30,7 @@ public final class ErasedExamples {
       Predicate<LoadReport.Example> goes =
           example ->
               example.eventTime() < purge.horizon(load.tableId())
-                  || erased.erasedAt(entityOf(example), purge.through()) >= load.begunAt();
+                  || erased.erasedSince(entityOf(example), purge.through()) >= load.begunAt();
       return row -> row.value(0) instanceof String json && goes.test(Reports.exampleIn(json));
     };
   }

@@ -3,6 +3,7 @@ package dev.furrow.server.kafka;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.definitions.KafkaSettings;
+import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Erasure;
@@ -27,6 +28,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -106,7 +108,7 @@ public final class ErasedRejects {
         store,
         instant,
         row -> {
-          if (Reject.markOf(row).findAny().isPresent()) {
+          if (Reject.markOf(row).findAny().isPresent() || Reject.lacksContent(row)) {
             return;
           }
           int table = Quarantine.tableOf(row.entity());
@@ -131,6 +133,33 @@ public final class ErasedRejects {
   }
 
   /**
+   * Whether an old record was filed whole after a purge's instant, and may have a key that the
+   * purge is to finish. The purge does not remove it, even if it has been discarded since.
+   */
+  public static boolean slippedPast(
+      Purge purge, int shard, ShardStore store, Catalog catalog, long now) {
+    List<Erasure> due =
+        catalog.allErasures().stream()
+            .filter(
+                one -> purge.finishes(one) && !catalog.purges().lastToLeaveNodes().finishes(one))
+            .toList();
+    Sight sight = Sight.at(now, Loads.NONE);
+    for (Table table : catalog.tables()) {
+      ErasedRows erased = catalog.erased(table.id());
+      NavigableSet<Long> times = timesOf(due.stream(), erased);
+      Predicate<Reject> hasKey =
+          reject ->
+              has(reject, table.id(), catalog) || mayHaveKey(reject, table.id(), times, catalog);
+      if (!times.isEmpty()
+          && Quarantine.anyFiledAfter(
+              purge.instant(), catalog.shardMap(), shard, store, sight, table.id(), hasKey)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Takes the content out of those that would have held up a purge, had they come before it began.
    */
   static List<Reject> withoutPurged(List<Reject> rejects, int table, Catalog catalog) {
@@ -140,23 +169,27 @@ public final class ErasedRejects {
       return rejects;
     }
     NavigableSet<Long> finished =
-        catalog.allErasures().stream()
-            .filter(one -> purge.finishes(one) && erased.keyTypes().contains(one.entityType()))
-            .map(Erasure::at)
-            .collect(Collectors.toCollection(TreeSet::new));
+        timesOf(catalog.allErasures().stream().filter(purge::finishes), erased);
     return rejects.stream()
-        .map(
-            reject -> {
-              Set<Long> later = finished.tailSet(reject.time());
-              boolean mayHaveKey =
-                  reject.marks().isEmpty()
-                      && !later.isEmpty()
-                      && (!isJson(table, catalog)
-                          || erasuresSpeltIn(reject, erased, purge.through())
-                              .anyMatch(later::contains));
-              return mayHaveKey ? reject.withheld() : reject;
-            })
+        .map(reject -> mayHaveKey(reject, table, finished, catalog) ? reject.withheld() : reject)
         .toList();
+  }
+
+  private static NavigableSet<Long> timesOf(Stream<Erasure> erasures, ErasedRows erased) {
+    return erasures
+        .filter(one -> erased.keyTypes().contains(one.entityType()))
+        .map(Erasure::at)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static boolean mayHaveKey(
+      Reject reject, int table, NavigableSet<Long> erasures, Catalog catalog) {
+    Set<Long> later = erasures.tailSet(reject.time());
+    return reject.marks().isEmpty()
+        && !later.isEmpty()
+        && (!isJson(table, catalog)
+            || erasuresSpeltIn(reject, catalog.erased(table), catalog.purges().latest().through())
+                .anyMatch(later::contains));
   }
 
   private static boolean isJson(int table, Catalog catalog) {

@@ -20,7 +20,9 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -152,7 +155,7 @@ final class Quarantine {
         rows.add(finish.apply(reject.cutTo(0).toRow(drawer(deletionsOf(tableId), shard))));
       }
       if (reject.size() > DRAWER_BYTES) {
-        rows.add(finish.apply(reject.toRow(annex(tableId, shard, reject))));
+        rows.add(finish.apply(reject.toRow(annex(timeline.shardMap(), tableId, shard, reject))));
       }
     }
     return shards.write(
@@ -170,22 +173,55 @@ final class Quarantine {
   }
 
   private EntityKey drawer(int tableId, int shard) {
-    return keyIn(shard, Integer.toString(tableId));
+    return keyIn(timeline.shardMap(), shard, Integer.toString(tableId));
   }
 
-  private EntityKey annex(int tableId, int shard, Reject reject) {
-    return keyIn(shard, tableId + "/" + reject.id());
+  private static EntityKey annex(ShardMap map, int tableId, int shard, Reject reject) {
+    return keyIn(map, shard, tableId + "/" + reject.id());
   }
 
   /** The first key with this prefix that falls in the shard, or in its first ancestor. */
-  private EntityKey keyIn(int shard, String prefix) {
-    ShardMap first = ShardMap.of(timeline.shardMap().founded());
+  private static EntityKey keyIn(ShardMap map, int shard, String prefix) {
+    ShardMap first = ShardMap.of(map.founded());
     int ancestor = first.shardOf(first.rangeOf(shard).first());
     return IntStream.iterate(0, salt -> salt + 1)
         .mapToObj(salt -> EntityKey.of(prefix + "/" + salt))
         .filter(key -> first.shardOf(key) == ancestor)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Tests each filing that has content, whether or not it still stands. */
+  static boolean anyFiledAfter(
+      long instant,
+      ShardMap map,
+      int shard,
+      ShardStore store,
+      Sight sight,
+      int tableId,
+      Predicate<Reject> test) {
+    EntityKey drawer = keyIn(map, shard, Integer.toString(tableId));
+    Deque<EntityKey> left = new ArrayDeque<>(List.of(drawer));
+    boolean[] isFound = {false};
+    while (!isFound[0] && left.poll() instanceof EntityKey key) {
+      store.history(
+          TableSchema.REJECTS_ID,
+          key,
+          TimeRange.ALL,
+          sight,
+          row -> {
+            if (row.acceptedAt() > instant && !row.retraction() && !Reject.lacksContent(row)) {
+              Reject reject =
+                  Reject.of(row, row.acceptedAt(), Reject.markOf(row).collect(Collectors.toSet()));
+              isFound[0] = test.test(reject);
+              if (key.equals(drawer) && reject.size() > DRAWER_BYTES) {
+                left.add(annex(map, tableId, shard, reject));
+              }
+            }
+            return !isFound[0];
+          });
+    }
+    return isFound[0];
   }
 
   private Page readPage(int shard, ShardStore store, Query query) {
@@ -208,7 +244,12 @@ final class Quarantine {
       Reject reject = filed.get(i);
       if (query.wholeBytes() > 0 && reject.size() > DRAWER_BYTES) {
         TimeRange instant = new TimeRange(reject.time(), reject.time() + 1);
-        visit(store, sight, annex(query.tableId(), shard, reject), instant, page::add);
+        visit(
+            store,
+            sight,
+            annex(timeline.shardMap(), query.tableId(), shard, reject),
+            instant,
+            page::add);
         bytes += reject.size();
       } else {
         page.add(reject);

@@ -237,6 +237,15 @@ record Reject(
     return DISCARDED.equals(filing.value(3));
   }
 
+  /** Whether it is {@link #withheld} or {@link #discarded}. */
+  static boolean lacksContent(RowVersion filing) {
+    Reject reject = of(filing, filing.acceptedAt(), Set.of());
+    return isDiscard(filing)
+        || (reject.size > 0
+            && reject.value.length == 0
+            && reject.provenance.key() == Provenance.NO_KEY);
+  }
+
   /** It names nobody, so no erasure need find it. */
   Reject discarded() {
     Provenance place =

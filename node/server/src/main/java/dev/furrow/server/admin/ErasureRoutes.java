@@ -149,7 +149,7 @@ public final class ErasureRoutes implements RouteGroup {
         catalog.allErasures().reversed().stream()
             .skip(skip)
             .limit(limit)
-            .map(erasure -> listed(erasure, catalog, audited.get(erasure.at())))
+            .map(erasure -> listed(erasure, catalog, audited.get(erasure.since())))
             .toList());
   }
 

@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Purge;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.server.kafka.ErasedRejects;
 import dev.furrow.server.loads.ErasedExamples;
@@ -25,6 +26,7 @@ public final class Obstacles {
   private final Timeline timeline;
   private final Annex annex;
   private final ShardCall<Long, Long[]> inRejects;
+  private final ShardCall<Purge, Boolean> inLateRejects;
 
   public Obstacles(Timeline timeline, ShardCalls calls, Annex annex) {
     this.timeline = timeline;
@@ -37,6 +39,21 @@ public final class Obstacles {
             Long[].class,
             (_, store, instant) ->
                 ErasedRejects.heldUp(store, timeline.catalog(), instant).toArray(Long[]::new));
+    inLateRejects =
+        calls.json(
+            "late-erased-rejects",
+            ShardCalls.Pace.BACKGROUND,
+            Purge.class,
+            Boolean.class,
+            (shard, store, purge) ->
+                ErasedRejects.slippedPast(
+                    purge, shard, store, timeline.catalog(), store.readableAt()));
+  }
+
+  /** Whether a reader that had yet to hear of a purge has stored one of its keys again. */
+  boolean haveComeSince(Purge purge) {
+    return timeline.catalog().cluster().level().isAtLeast(Level.V0_5)
+        && inLateRejects.onAll(Futures.await(timeline.barrier()), purge).contains(true);
   }
 
   /**
@@ -45,7 +62,8 @@ public final class Obstacles {
   Purge survey(long through, boolean areSettled) {
     Catalog catalog = timeline.currentCatalog();
     long instant = Futures.await(timeline.barrier()); // so no load has ended after it unseen
-    List<Erasure> unfinished = Removals.unfinishedBy(catalog.purges().latest(), through, catalog);
+    List<Erasure> unfinished =
+        Removals.unfinishedBy(catalog.purges().lastToLeaveNodes(), through, catalog);
     Map<String, Predicate<Erasure>> obstacles = new LinkedHashMap<>();
     obstacles.put("every node to be up, and to have stored its decisions", _ -> !areSettled);
     obstacles.put(
@@ -54,7 +72,7 @@ public final class Obstacles {
             catalog.pendingLoads().stream()
                 .anyMatch(
                     load ->
-                        load.begunAt() <= one.at()
+                        load.begunAt() <= one.since()
                             && catalog
                                 .erased(load.tableId())
                                 .keyTypes()

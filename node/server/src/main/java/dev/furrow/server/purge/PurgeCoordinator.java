@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
  *   <li>None begins while a node is at work on the last, which it would keep from ending.
  *   <li>It has left the nodes only when every node, up or not, has said twice in a row that it is
  *       clean. Once would miss a copy that moved between two answers.
+ *   <li>If a reject has brought a key back by then, another purge takes its place.
  *   <li>It is done only when the archive has nothing from before then, and no node caches any.
  * </ul>
  */
@@ -124,7 +125,7 @@ public final class PurgeCoordinator implements AutoCloseable {
     boolean isAtWork = leaveNodes();
     long now = timeline.time();
     Purge latest = purges().latest();
-    if ((!isAtWork && ageOfOldest(one -> one.at() > latest.through()) >= GATHERS_FOR)
+    if ((!isAtWork && ageOfOldest(one -> one.since() > latest.through()) >= GATHERS_FOR)
         || (latest.hasLeftNodes()
             && now - latest.instant() >= GATHERS_FOR
             && isDueWithoutErasures())) {
@@ -175,6 +176,10 @@ public final class PurgeCoordinator implements AutoCloseable {
           : left.containsValue(Standing.WORKING);
     }
     if (!nodes.askAll(Ask.STANDING, purge.instant()).isEmpty()) {
+      return true;
+    }
+    if (obstacles.haveComeSince(purge)) {
+      var _ = beginAfter(purge);
       return true;
     }
     submit(new Command.NodesPurged(purge.instant()));

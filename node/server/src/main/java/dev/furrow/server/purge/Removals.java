@@ -63,7 +63,7 @@ final class Removals implements Removal {
   /** The erasures up to a time that a purge leaves to later ones. */
   static List<Erasure> unfinishedBy(Purge purge, long through, Catalog catalog) {
     return catalog.allErasures().stream()
-        .filter(one -> one.at() <= through && !purge.finishes(one))
+        .filter(one -> one.since() <= through && !purge.finishes(one))
         .toList();
   }
 

@@ -3,7 +3,6 @@ package dev.furrow.server.purge;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.access.Actor;
@@ -13,11 +12,13 @@ import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Json;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.net.ClusterIdentity;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.NodeAddress;
@@ -27,6 +28,7 @@ import dev.furrow.registry.Proposal;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.kafka.Filings;
 import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -41,6 +43,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,6 +58,8 @@ class ObstaclesTest {
 
   private final Registry registry = new Registry();
   @AutoClose private final Workers workers = new Workers();
+  private final Deque<ShardWrite> duringTheSurvey = new ArrayDeque<>();
+  private int purgesBegun;
   private Level level = Level.V0_3;
 
   @Test
@@ -79,6 +85,70 @@ class ObstaclesTest {
     }
   }
 
+  @Test
+  void aMalformedRecordThatIsFiledAsAPurgeBeginsHoldsItsKeyUp(@TempDir Path folder) {
+    duringTheSurvey.add(recordOfAnErasedKey().whole());
+
+    purgeNow(folder);
+
+    assertThat(awaited()).contains("rejects without an entity");
+  }
+
+  @Test
+  void ifItIsDiscardedAtOnceALaterPurgeRemovesIt(@TempDir Path folder) {
+    Filings record = recordOfAnErasedKey();
+    duringTheSurvey.addAll(List.of(record.whole(), record.removal()));
+
+    purgeNow(folder);
+
+    assertThat(awaited()).isNull();
+    assertThat(purgesBegun).isEqualTo(2);
+  }
+
+  @Test
+  void oneWithoutItsContentIsNoObstacle(@TempDir Path folder) {
+    duringTheSurvey.add(recordOfAnErasedKey().withheld());
+
+    purgeNow(folder);
+
+    assertThat(awaited()).isNull();
+    assertThat(purgesBegun).isEqualTo(1);
+  }
+
+  private Filings recordOfAnErasedKey() {
+    level = Level.V0_5;
+    List<NodeRecord> founders = List.of(new NodeRecord("a", "localhost", 1, "a", false));
+    submit(new Command.CreateCluster("test", 1, 1, founders, "0".repeat(64)));
+    String yaml =
+        "sources: [{name: taps, team: t, entity: borrower, id: i, time: t, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z, kafka: {brokers: 'localhost:1', topic: taps}}]";
+    submit(
+        new Command.Apply(DefinitionParser.parse(List.of(new SourceFile("t.yaml", yaml))), null));
+    erase(4711);
+    return new Filings(registry.catalog().table("taps").id(), START, "{\"borrower\": 4711, \"i");
+  }
+
+  /** The node says at once that it is clean. */
+  private void purgeNow(Path folder) {
+    try (Storage storage = new Storage(1 << 20, 1, SegmentHook.NONE);
+        ShardStore store = storage.open(folder, Loads.NONE, _ -> {})) {
+      InvocationHandler node = onlyNode(store);
+      Timeline timeline = stub(Timeline.class, node);
+      Transport clean =
+          stub(Transport.class, (_, _, _) -> completedFuture(Json.bytes(NodePurge.Standing.CLEAN)));
+      var calls = new PurgeCalls(clean, timeline, null, null, null, () -> {});
+      try (var purges =
+          new PurgeCoordinator(
+              timeline, calls, obstaclesOf(node), null, new SimpleMeterRegistry())) {
+        purges.purgeNow();
+      }
+    }
+  }
+
+  private String awaited() {
+    return PurgeCoordinator.awaitedBy(
+        registry.catalog().allErasures().getLast(), registry.catalog());
+  }
+
   private void publishALoadThatChanges(String key) {
     String yaml =
         "sources: [{name: taps, team: t, entity: borrower, id: i, time: t, feed: batch, fields: {n: long}}]";
@@ -100,25 +170,41 @@ class ObstaclesTest {
         Command.Erase.of(registry.catalog().cluster(), "borrower", EntityKey.of(key), "asked", 0));
   }
 
-  /** As the only node of a cluster would. */
   private Purge survey(ShardStore store) {
-    submit(new Command.Tick(List.of()));
-    long now = registry.time();
-    store.advance(now);
+    InvocationHandler node = onlyNode(store);
+    return obstaclesOf(node)
+        .survey(stub(Timeline.class, node).barrier().join(), /* areSettled= */ true);
+  }
+
+  private InvocationHandler onlyNode(ShardStore store) {
     var placement = new ShardPlacement(0, List.of("a"), List.of(), List.of(), List.of());
-    Catalog catalog = registry.catalog().with(List.of(new Change.PutPlacement(placement)));
-    InvocationHandler node =
-        (_, method, _) ->
-            switch (method.getName()) {
-              case "catalog", "currentCatalog" -> catalog;
-              case "shardMap" -> ShardMap.of(1);
-              case "now", "time" -> now;
-              case "barrier" -> completedFuture(now);
-              case "liveNodes" -> Set.of("a");
-              case "local" -> store;
-              case "awaitReadable" -> completedFuture(store);
-              default -> throw new UnsupportedOperationException(method.getName());
-            };
+    return (_, method, arguments) ->
+        switch (method.getName()) {
+          case "catalog", "currentCatalog" ->
+              registry.catalog().with(List.of(new Change.PutPlacement(placement)));
+          case "shardMap" -> ShardMap.of(1);
+          case "now", "time" -> registry.time();
+          case "barrier" -> {
+            submit(new Command.Tick(List.of()));
+            store.advance(registry.time());
+            yield completedFuture(registry.time());
+          }
+          case "submit" -> {
+            while (arguments[2] instanceof Command.BeginPurge && !duringTheSurvey.isEmpty()) {
+              submit(new Command.Tick(List.of()));
+              store.apply(store.position() + 1, registry.time(), duringTheSurvey.remove());
+            }
+            yield completedFuture(submit((Command) arguments[2]));
+          }
+          case "isLeader" -> false;
+          case "liveNodes" -> Set.of("a");
+          case "local" -> store;
+          case "awaitReadable" -> completedFuture(store);
+          default -> throw new UnsupportedOperationException(method.getName());
+        };
+  }
+
+  private Obstacles obstaclesOf(InvocationHandler node) {
     Timeline timeline = stub(Timeline.class, node);
     Shards shards = stub(Shards.class, node);
     ClusterIdentity identity = ClusterIdentity.generate(List.of(), 1, 1, "", false);
@@ -130,8 +216,7 @@ class ObstaclesTest {
             shards,
             workers,
             new Accounts(new SimpleMeterRegistry()));
-    return new Obstacles(timeline, calls, new Annex(timeline, shards, calls, workers))
-        .survey(now, /* areSettled= */ true);
+    return new Obstacles(timeline, calls, new Annex(timeline, shards, calls, workers));
   }
 
   private static <T> T stub(Class<T> type, InvocationHandler answers) {
@@ -139,6 +224,7 @@ class ObstaclesTest {
   }
 
   private Result submit(Command command) {
+    purgesBegun += command instanceof Command.BeginPurge ? 1 : 0;
     long time = Math.max(START, registry.time() + 1);
     return registry
         .apply(new Proposal(time, Actor.CLUSTER, null, command, level))

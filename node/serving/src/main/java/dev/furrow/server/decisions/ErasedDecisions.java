@@ -97,7 +97,7 @@ public final class ErasedDecisions {
     return catalog
         .erasures()
         .ofHash(key.hash())
-        .filter(one -> one.at() >= time && one.at() <= through)
+        .filter(one -> one.since() >= time && one.since() <= through)
         .filter(
             one ->
                 one.entityType().equals(Catalog.UNNAMED_TYPE)
@@ -118,6 +118,6 @@ public final class ErasedDecisions {
   }
 
   private boolean isErased(List<String> keyTypes, EntityKey key, long time) {
-    return catalog.erasures().of(keyTypes).erasedAt(key, through) >= time;
+    return catalog.erasures().of(keyTypes).erasedSince(key, through) >= time;
   }
 }
