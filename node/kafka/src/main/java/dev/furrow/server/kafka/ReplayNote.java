@@ -4,10 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.Provenance;
+import dev.furrow.core.rows.Provenance.Kind;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.store.Note;
+import dev.furrow.store.Rivals;
 import dev.furrow.store.RowVersion;
+import dev.furrow.store.block.RowId;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -48,18 +55,51 @@ record ReplayNote(long partition, long offset, long writtenAt, long storedAt) {
     return tableId + "/" + UUID.nameUUIDFromBytes(id);
   }
 
+  /** Whether this is of a reject's own record, or of a later one. */
+  boolean covers(Reject reject, boolean oneLog) {
+    Provenance held =
+        new Provenance(
+            Kind.ROW,
+            Provenance.UNKNOWN_TOPIC,
+            (int) partition,
+            0,
+            offset,
+            writtenAt,
+            Provenance.NO_KEY);
+    return covers(held, writtenAt, reject, oneLog);
+  }
+
   /**
-   * Only a partition has an order, so timestamps decide between partitions.
+   * Asks {@link Rivals} the same of any record. Its timestamp counts here, and the shard doubts
+   * those that deserve it.
    *
-   * @param oneLog whether no offset has been given twice, by a truncation or a recreated topic
+   * @param oneLog whether no offset has been given twice, by a truncation or a recreated topic.
+   *     That stands in for a topic and epoch that were not kept.
    */
-  boolean isBefore(Reject reject, boolean oneLog) {
-    if ((oneLog && partition == reject.partition()) || writtenAt == reject.time()) {
-      return partition == reject.partition()
-          ? offset < reject.offset()
-          : partition < reject.partition();
+  static boolean covers(Provenance held, long timestamp, Reject reject, boolean oneLog) {
+    Provenance record = reject.provenance();
+    if (held.topic() == Provenance.UNKNOWN_TOPIC || record.topic() == Provenance.UNKNOWN_TOPIC) {
+      int topic = oneLog || timestamp == reject.time() ? record.topic() : ~record.topic();
+      held =
+          new Provenance(
+              Kind.ROW,
+              topic,
+              held.partition(),
+              record.epoch(),
+              held.offset(),
+              timestamp,
+              held.key());
     }
-    return writtenAt < reject.time();
+    return Rivals.of(List.of(unaccepted(held, timestamp))).judge(unaccepted(record, reject.time()))
+        == Rivals.Verdict.OVERTAKEN;
+  }
+
+  private static Note unaccepted(Provenance record, long timestamp) {
+    return new Note(
+        0,
+        RowId.LEAST,
+        Times.NEVER,
+        record.writtenFrom(timestamp).judged(Provenance.Clock.TRUSTED, record.role()));
   }
 
   Row toRow(int tableId, RowBatch rows, int row) {

@@ -101,7 +101,8 @@ final class ReplayPage {
       if (candidate == null) {
         candidate = new Candidate(reject, row);
         candidates.put(identity, candidate);
-      } else if (isLater(reject, candidate.latest)) {
+      } else if (!ReplayNote.covers(
+          candidate.latest.provenance(), candidate.latest.time(), reject, oneLog)) {
         candidate.latest = reject;
         candidate.row = row;
       }
@@ -109,14 +110,6 @@ final class ReplayPage {
       candidate.rows.add(row);
     }
     return Rerouting.call(timeline, map -> store(map, all, List.copyOf(candidates.values())));
-  }
-
-  private boolean isLater(Reject reject, Reject other) {
-    Provenance record = reject.provenance();
-    return (record.topic() != Provenance.UNKNOWN_TOPIC
-            && record.sharesPartitionWith(other.provenance()))
-        ? record.follows(other.provenance())
-        : ReplayNote.of(other, 0).isBefore(reject, oneLog);
   }
 
   private List<Reject> store(ShardMap map, RowBatch all, List<Candidate> some) {
@@ -201,7 +194,7 @@ final class ReplayPage {
       } else if (standing.match() != ReplayLookup.Match.EARLIER
           && (!isJudged(all, candidate.row) || ReplayLookup.isPlainEvent(all, candidate.row))
           && standing.note() != null
-          && !standing.note().isBefore(candidate.latest, oneLog)) {
+          && standing.note().covers(candidate.latest, oneLog)) {
         done.add(candidate);
         // The shard lacks only a plain event's offset, so between partitions it decides.
         if (isJudged(all, candidate.row)
