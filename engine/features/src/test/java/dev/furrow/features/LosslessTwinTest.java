@@ -21,7 +21,6 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.registry.Command;
-import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -308,7 +307,6 @@ class LosslessTwinTest extends Twins {
   }
 
   @Test
-  @KnownBug(failsWith = "sum after the replay")
   void suchAChangeBeatsAnOlderVersionThatIsReplayedAfterIt() {
     open(0, Level.NEWEST);
     maxFuture = HOUR;

@@ -59,7 +59,7 @@ public record ErasedChanges(RowBatch kept, RowBatch sealed) {
   }
 
   /** Only level 5 judges records. */
-  private static boolean mayMove(Provenance record) {
+  public static boolean mayMove(Provenance record) {
     return record.isJudged()
         && (record.kind() == Provenance.Kind.CHANGE
             ? record.role() != Provenance.KeyRole.SHARED

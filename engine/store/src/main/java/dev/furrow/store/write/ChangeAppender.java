@@ -12,6 +12,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.store.Note;
 import dev.furrow.store.Rivals;
 import dev.furrow.store.Rivals.Verdict;
+import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.RowId;
 import dev.furrow.store.read.IdFinder;
 import dev.furrow.store.read.IdFinder.Places;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +101,13 @@ final class ChangeAppender {
     Map<Identity, Event> events = new HashMap<>();
     Map<Identity, List<Note>> known = new HashMap<>();
     Map<EntityKey, Newcomers> newcomers = Newcomers.byEntity(write);
+    boolean hasRecordOfChangeFeed =
+        IntStream.range(0, rows.size())
+            .anyMatch(
+                row ->
+                    rows.provenance(row) instanceof Provenance record
+                        && !record.isPosted()
+                        && !record.isOfPlainSource());
     idsOf(row -> rows.provenance(row) != null)
         .forEach(
             (entity, ids) -> {
@@ -124,6 +133,9 @@ final class ChangeAppender {
               if (isJudged || isReplay) {
                 long from = isJudged ? fresh.rivalsAcceptedFrom() : Times.BEGINNING;
                 finder.notes(table.companion(Companion.CHANGES), entity, ids, from, weigh);
+              }
+              if (isJudged && hasRecordOfChangeFeed) {
+                findPlainPosts(entity, ids, fresh.rivalsAcceptedFrom(), weigh);
               }
             });
     known.forEach(
@@ -153,6 +165,23 @@ final class ChangeAppender {
         }
       }
     }
+  }
+
+  /** What was posted before the source became a change feed has no notes. */
+  private void findPlainPosts(EntityKey entity, Set<RowId> ids, long from, Consumer<Note> found) {
+    write.recent.visit(
+        entity,
+        TimeRange.ALL,
+        from,
+        (stored, row) -> {
+          if (PlainEvents.postmarkOf(stored, row) instanceof Postmark mark
+              && mark.partition() < 0
+              && ids.contains(RowId.of(stored, row))) {
+            long time = stored.cell(Columns.TIME, row);
+            found.accept(
+                new Note(time, RowId.of(stored, row), mark.acceptedAt(), Provenance.POSTED_NOW));
+          }
+        });
   }
 
   private void apply(int row, Note note, Event event) {
@@ -186,6 +215,7 @@ final class ChangeAppender {
       event.places.streamed().remove(note.time());
     }
     if (blanks
+        || write.mayBeOvertakenUnseen(row)
         || (note.provenance().isPartial() && !event.doubted.isEmpty())
         || verdict == Verdict.IN_DOUBT
         || (isChange && againstRetractions == Verdict.IN_DOUBT)) {

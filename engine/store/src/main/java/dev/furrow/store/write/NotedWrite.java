@@ -3,6 +3,7 @@ package dev.furrow.store.write;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.ErasedChanges;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
@@ -76,6 +77,19 @@ final class NotedWrite {
         ? recent.endWithMoreThan(rows, row, acceptedFrom)
         : IntStream.range(0, rows.fieldCount())
             .anyMatch(field -> rows.isNull(field, row) && !rows.isNull(field, earlier));
+  }
+
+  /**
+   * Whether one of the {@link ErasedChanges} may have overtaken a replayed row. Those that find no
+   * row leave no trace, since nothing may be kept of an erased key.
+   */
+  boolean mayBeOvertakenUnseen(int row) {
+    return rows.provenance(row) instanceof Provenance record
+        && record.isOutOfTurn()
+        && !record.isPosted()
+        && !rows.isRetraction(row)
+        && ErasedChanges.mayMove(record)
+        && table.erased().erasedAt(rows.entity(row), acceptedAt) != Times.BEGINNING;
   }
 
   /** A row's entity and id at a time, as a retraction. */

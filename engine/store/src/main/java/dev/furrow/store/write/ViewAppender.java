@@ -155,7 +155,8 @@ final class ViewAppender {
     Verdict verdict = history.judge(note);
     if ((verdict == Verdict.IN_DOUBT && !changesNothing(row, note, history))
         || (verdict != Verdict.OVERTAKEN
-            && write.blanks(row, history.lastRows.get(note.time()), Times.BEGINNING))) {
+            && (write.mayBeOvertakenUnseen(row)
+                || write.blanks(row, history.lastRows.get(note.time()), Times.BEGINNING)))) {
       write.doubt(row, note.time());
     } else if (verdict == Verdict.NEWEST
         && !note.provenance().isPartial()
