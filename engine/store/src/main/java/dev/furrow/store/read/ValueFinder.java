@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
@@ -11,12 +12,15 @@ import dev.furrow.store.Note;
 import dev.furrow.store.Rivals;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
+import dev.furrow.store.block.Part;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.Table;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +96,56 @@ public final class ValueFinder {
           mayBeDeletedAhead(
               row.block().time(row.from()), table, entity, eventTime, sight, onLongWork);
     }
+    if (!isInDoubt && row instanceof BlockSlice slice && table.has(Companion.RECORDS)) {
+      isInDoubt = mayBeDatedBack(slice, table, entity, sight, onLongWork);
+    }
     return row;
+  }
+
+  /**
+   * A batch's row has no key. If no record has had its time, any key that first appears after the
+   * batch, at an earlier time, may be its own.
+   */
+  private boolean mayBeDatedBack(
+      BlockSlice row, Table table, EntityKey entity, Sight sight, Runnable onLongWork) {
+    if (row.block().loadId == LoadState.STREAMED
+        || !(table.loads(sight.loads()).find(row.block().loadId) instanceof LoadState batch)) {
+      return false;
+    }
+
+    hasSoughtDeletions = true;
+    long time = timeOf(row);
+    List<Part> parts = List.of(table.companion(Companion.RECORDS).parts());
+    Set<Long> keys = new HashSet<>();
+    for (Note note :
+        notes.find(
+            table,
+            parts,
+            entity,
+            new TimeRange(Times.BEGINNING, time),
+            batch.publishedAt(),
+            sight.acceptedBy(),
+            _ -> true,
+            onLongWork)) {
+      Provenance record = note.provenance();
+      if (record.role().mayNameRow() && record.writtenBy() >= Math.min(time, batch.publishedAt())) {
+        keys.add(record.key());
+      }
+    }
+    if (keys.isEmpty()) {
+      return false;
+    }
+
+    for (Note note :
+        notes.find(table, parts, entity, TimeRange.ALL, sight.acceptedBy(), onLongWork)) {
+      if (note.time() == time) {
+        return false;
+      }
+      if (note.acceptedAt() < batch.publishedAt()) {
+        keys.remove(note.provenance().key());
+      }
+    }
+    return !keys.isEmpty();
   }
 
   /**

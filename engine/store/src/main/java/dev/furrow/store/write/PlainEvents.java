@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * each row keeps a {@link Postmark}.
  */
 final class PlainEvents {
-  /** Two days. What was accepted longer ago may be in the archive, for which no write can wait. */
+  /** Two days. A feed may have only partial rows, and not all can wait for the archive. */
   private static final long LONGEST_SAY = 8 * Rounds.LENGTH;
 
   private record Place(EntityKey entity, long time) {
@@ -93,7 +93,7 @@ final class PlainEvents {
       if (recordOf(rows, row) instanceof Provenance record) {
         long rivalsFrom = rivalsAcceptedFrom(record, acceptedAt);
         from = Math.min(from, rivalsFrom);
-        if (rivalsFrom <= mixedUntil
+        if ((rivalsFrom <= mixedUntil && !record.isPosted())
             || record.isOutOfTurn()
             || record.isPartial()
             || overlap(doubts, rows.eventTime(row))) {
@@ -197,7 +197,7 @@ final class PlainEvents {
 
   /** Whatever was accepted earlier precedes the record. */
   static long rivalsAcceptedFrom(Provenance record, long now) {
-    return record.isPosted() ? now : Math.clamp(record.writtenAt(), now - LONGEST_SAY, now);
+    return record.isPosted() ? now : Math.min(record.writtenAt(), now);
   }
 
   static @Nullable Postmark postmarkOf(Columns stored, int row) {

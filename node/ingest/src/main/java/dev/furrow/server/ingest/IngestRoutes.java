@@ -240,10 +240,9 @@ public final class IngestRoutes implements RouteGroup {
         acceptedAt, rows.size(), body.undeclared(), receipt.hiddenRows(), warning);
   }
 
-  /** A posted change takes its place among a topic's by its acceptance. */
+  /** A posted row takes its place by its acceptance, even among the records of a later topic. */
   private RowBatch asChanges(Table table, RowBatch rows) {
     if (table.kind() != Table.Kind.SOURCE
-        || !(table.hasFixedEntity() || table.kafka() != null || rows.hasProvenances())
         || !timeline.catalog().cluster().level().isAtLeast(Level.V0_5)) {
       return rows;
     }

@@ -5,6 +5,7 @@ import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RejectMark;
@@ -63,6 +64,10 @@ final class BadRecords {
   void add(ConsumerRecord<ByteBuffer, ByteBuffer> record, String reason, long now) {
     long watermark = place.watermark(record.partition());
     Provenance source = Provenances.of(record, context.topic().identity(), watermark, now);
+    if (!context.assignment().level().isAtLeast(Level.V0_5)) {
+      // A node of that level replays a reject's provenance as it is.
+      source = Provenances.notBefore(source, Math.min(LogSampler.timeOf(record), now));
+    }
     Reject reject = Reject.of(record, source, reason);
     bytes += reject.value().length + reject.reason().length();
     if ((isNoRow(record) ? reject : mark(reject, record, now)) instanceof Reject filing) {

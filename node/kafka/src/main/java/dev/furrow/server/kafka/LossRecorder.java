@@ -90,10 +90,15 @@ final class LossRecorder {
   }
 
   /**
-   * A key's last record need not be its latest by event time, unless it replaces all the others.
+   * A key's last record stands for its others only if it replaces them all, and goes to their
+   * entity. A row's id may be deleted, and then given to another entity.
    */
   private String prefixOfThinning() {
-    return Boolean.TRUE.equals(assignment.kafka().keyedByRow()) ? Gap.THINNED : Gap.UNTRACED;
+    return Boolean.TRUE.equals(assignment.kafka().keyedByRow())
+            && assignment.kafka().keyedByEntity()
+            && !timeline.catalog().usualFields(assignment.table().id()).otherKeys()
+        ? Gap.THINNED
+        : Gap.UNTRACED;
   }
 
   /** Whether the stream never claimed those times, or another shard's feed found the same. */

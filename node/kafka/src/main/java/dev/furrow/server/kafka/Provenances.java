@@ -37,7 +37,9 @@ final class Provenances {
   private Provenances() {}
 
   /**
-   * @param watermark its partition's from before it, since its timestamp may be an event's time
+   * Its timestamp has no say yet, since only its row shows what that is worth.
+   *
+   * @param watermark its partition's from before it
    */
   @SuppressWarnings("ByteBufferBackingArray") // With the buffer's own offset.
   static Provenance of(
@@ -49,7 +51,7 @@ final class Provenances {
         record.partition(),
         record.leaderEpoch().orElse(Position.NO_EPOCH),
         record.offset(),
-        Math.min(now, Math.max(LogSampler.timeOf(record), watermark)),
+        Math.min(now, watermark),
         key == null
             ? Provenance.NO_KEY
             : EntityKey.hash(key.array(), key.arrayOffset() + key.position(), key.remaining()));
@@ -67,21 +69,31 @@ final class Provenances {
    * producers give a record its row's time, which says nothing of when it was written.
    */
   static Provenance judge(
-      Assignment assignment, Provenance record, long timestamp, long rowTime, Form form) {
+      Assignment assignment,
+      Provenance source,
+      long timestamp,
+      long rowTime,
+      Form form,
+      long readAt) {
+    Provenance record = notBefore(source, Math.min(timestamp, readAt));
     if (!assignment.level().isAtLeast(Level.V0_5) || record.topic() == Provenance.UNKNOWN_TOPIC) {
       return record;
     }
-    if (form == Form.ROW
-        && Math.min(timestamp, rowTime) > record.writtenAt() + Watermarks.CLOCK_SKEW) {
-      // Its timestamp is yet to come, so only its row's date says how long it may have waited.
+
+    KeyRole role = roleOfKey(assignment, record, form);
+    if (form != Form.TOMBSTONE
+        && (Math.abs(timestamp - rowTime) < Times.MILLISECOND
+            || timestamp > readAt + Watermarks.CLOCK_SKEW)) {
+      // Only its row's date says how long it may have waited.
       long allowedAt = rowTime - Times.of(assignment.table().greatestMaxFuture());
-      record = record.writtenFrom(Math.min(record.writtenAt(), allowedAt));
+      return notBefore(source, Math.min(allowedAt, readAt)).judged(Clock.DOUBTED, role);
     }
-    boolean isTrusted =
-        timestamp == record.writtenAt()
-            && (form == Form.TOMBSTONE || Math.abs(timestamp - rowTime) >= Times.MILLISECOND);
-    return record.judged(
-        isTrusted ? Clock.TRUSTED : Clock.DOUBTED, roleOfKey(assignment, record, form));
+    boolean isTrusted = timestamp > 0 && timestamp == record.writtenAt();
+    return record.judged(isTrusted ? Clock.TRUSTED : Clock.DOUBTED, role);
+  }
+
+  static Provenance notBefore(Provenance record, long time) {
+    return record.writtenFrom(Math.max(record.writtenAt(), time));
   }
 
   private static KeyRole roleOfKey(Assignment assignment, Provenance record, Form form) {
@@ -108,7 +120,7 @@ final class Provenances {
       RecordDecoder decoder, Row row, Provenance source, long timestamp, Form form, long readAt) {
     Assignment assignment = decoder.assignment();
     Table table = assignment.table();
-    Provenance record = judge(assignment, source, timestamp, row.eventTime(), form);
+    Provenance record = judge(assignment, source, timestamp, row.eventTime(), form, readAt);
     if (form == Form.ROW && record.isJudged() && decoder.leftOutPresumed()) {
       record = record.partial();
     }
@@ -124,7 +136,9 @@ final class Provenances {
       KeyRole role = assignment.kafka().keyedByEntity() ? KeyRole.NONE : record.role();
       row.provenance(record.as(Kind.ENTITY_DELETED).judged(record.clock(), role));
       // An entity is gone at once, though the row that its record names is dated ahead.
-      row.time(row.eventTime() > readAt ? record.writtenAt() : row.eventTime());
+      if (row.eventTime() > readAt) {
+        row.time(notBefore(source, Math.min(timestamp, readAt)).writtenAt());
+      }
     }
   }
 

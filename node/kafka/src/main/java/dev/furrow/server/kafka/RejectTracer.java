@@ -65,7 +65,8 @@ final class RejectTracer {
             reject.provenance(),
             reject.time(),
             timed == null ? reject.time() : timed.eventTime(),
-            Provenances.Form.ROW);
+            Provenances.Form.ROW,
+            readAt);
     boolean mayMove =
         record.role().mayNameRow()
             || (table.schema().hasIds()

@@ -12,7 +12,6 @@ import dev.furrow.features.Values;
 import dev.furrow.server.kafka.Debezium.Flaw;
 import dev.furrow.server.kafka.Debezium.Shape;
 import dev.furrow.server.kafka.Debezium.Tuple;
-import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,6 +72,8 @@ class DatabaseModelTest {
     CONNECTOR_AND_POSTS,
     /** The first rows are imported too. */
     CONNECTOR_AND_IMPORTS,
+    /** They are only imported. */
+    IMPORTS_THEN_CONNECTOR,
     /** An entity's rows may have one time, even in a view. */
     CONNECTOR_WITH_TIES,
     /** It stops for a while, and a source's changes come in batches meanwhile. */
@@ -82,7 +83,7 @@ class DatabaseModelTest {
 
     boolean suit(Debezium connector) {
       return switch (this) {
-        case CONNECTOR_AND_IMPORTS -> !connector.keepsTimes();
+        case CONNECTOR_AND_IMPORTS, IMPORTS_THEN_CONNECTOR -> !connector.keepsTimes();
         // Only their keys tell such rows apart.
         case CONNECTOR_WITH_TIES ->
             connector.shape() == Shape.VIEW_OF_MANY_ROWS
@@ -104,7 +105,7 @@ class DatabaseModelTest {
       Story story = new Story(folder.resolve("" + seed), seed, writers);
       try (story) {
         story.play();
-        unmarkable += story.mayMark() ? 0 : 1;
+        unmarkable += story.unmarkable;
       } catch (AssertionError e) {
         failures.add(
             "seed %d, %s: %s"
@@ -118,11 +119,10 @@ class DatabaseModelTest {
             "%d failed. The shortest is %s%n%s",
             failures.size(), shortest, String.join("\n", failures))
         .isEmpty();
-    assertThat(unmarkable).as("stories that must end with no mark").isPositive();
+    assertThat(unmarkable).as("answers that must have no mark").isPositive();
   }
 
   @Test
-  @KnownBug(failsWith = "isMarked=false")
   void aDeletionThatIsCompactedAwayInAGrownTopicStaysMarked(@TempDir Path folder) {
     try (Story story = new Story(folder, 231, Writers.CONNECTOR_WITH_TIES)) {
       story.play();
@@ -144,11 +144,15 @@ class DatabaseModelTest {
   private static final class Story implements AutoCloseable {
     private record Change(@Nullable Tuple before, @Nullable Tuple after) {}
 
+    /** A record, or a post in partition -1. */
+    private record Sent(Tuple row, boolean isDeletion, int partition, long at, int checksBefore) {}
+
     private record Question(long borrower, long eventTime, long asOf) {}
 
     private record Answer(List<Long> values, boolean isMarked) {}
 
     final List<String> diary = new ArrayList<>();
+    int unmarkable;
     private final Random random;
     private final Debezium connector;
     private final Reading reading;
@@ -166,6 +170,14 @@ class DatabaseModelTest {
     private final Map<Tuple, Change> unfiled = new LinkedHashMap<>();
 
     private final List<@Nullable Long> tied = new ArrayList<>();
+    private final List<Sent> sent = new ArrayList<>();
+
+    /** A batch has one of their ids at a new time, and does not take it from the old. */
+    private final List<@Nullable Long> movedByFiles = new ArrayList<>();
+
+    private int checks;
+    private boolean hasLostRecords;
+    private boolean hasRejects;
     private boolean hasStopped;
     private final boolean posts;
     private final boolean truncates;
@@ -204,7 +216,8 @@ class DatabaseModelTest {
         beginAtLevelFour();
       }
       define();
-      if (writers == Writers.CONNECTOR_AND_IMPORTS && database.isEmpty()) {
+      if ((writers == Writers.CONNECTOR_AND_IMPORTS || writers == Writers.IMPORTS_THEN_CONNECTOR)
+          && database.isEmpty()) {
         beginWithImports();
       }
       for (int steps = random.nextInt(3, 50); steps > 0; steps--) {
@@ -230,7 +243,9 @@ class DatabaseModelTest {
       }
       isMended = true;
       define();
-      diary.add("mended, and " + node.replay());
+      RejectReplay.Outcome replay = node.replay();
+      diary.add("mended, and " + replay);
+      hasRejects = replay.conflicting() > 0 && mayConflict();
       catchUpAndCheck();
       node.pass(10 * Times.MINUTE);
       catchUpAndCheck();
@@ -272,8 +287,10 @@ class DatabaseModelTest {
             LoadState.Kind.IMPORT,
             new TimeRange(row.time(), row.time() + 1),
             List.of(Debezium.json(row, Flaw.NONE)));
-        changes.add(new Change(null, row));
-        send(changes.getLast(), Flaw.NONE);
+        if (writers == Writers.CONNECTOR_AND_IMPORTS) {
+          changes.add(new Change(null, row));
+          send(changes.getLast(), Flaw.NONE);
+        }
       }
       catchUpAndCheck();
     }
@@ -281,7 +298,7 @@ class DatabaseModelTest {
     private void goOnWithFiles() {
       TimeRange always = new TimeRange(OneShardNode.START - HOURS * Times.HOUR, node.now());
       mishaps.remove(Mishap.DATES_AHEAD);
-      int sent = changes.size();
+      int firstUnsent = changes.size();
       hasStopped = true;
       for (int batches = 0; batches < 4; batches++) {
         LoadState.Kind kind = Debezium.oneOf(LoadState.Kind.values(), random);
@@ -293,8 +310,9 @@ class DatabaseModelTest {
         catchUpAndCheck();
       }
       hasStopped = false;
-      changes.subList(sent, changes.size()).forEach(this::send);
+      changes.subList(firstUnsent, changes.size()).forEach(this::send);
       load(always);
+      movedByFiles.clear();
       catchUpAndCheck();
       if (random.nextInt(4) == 0) {
         node.flush();
@@ -373,6 +391,7 @@ class DatabaseModelTest {
         node.pass(3 * Times.SECOND);
         node.post(Debezium.json(after, Flaw.NONE));
         diary.add("posted " + after);
+        sent.add(new Sent(after, false, -1, node.now(), checks));
         changes.add(new Change(before, after));
         return;
       }
@@ -409,6 +428,15 @@ class DatabaseModelTest {
       if (hasStopped) {
         Tuple row = requireNonNull(change.after() == null ? change.before() : change.after());
         unfiled.put(new Tuple(row.id(), row.borrower(), row.time(), 0), change);
+        if (changes.stream()
+            .anyMatch(
+                one ->
+                    one.after() instanceof Tuple other
+                        && other.id() == row.id()
+                        && Objects.equals(other.borrower(), row.borrower())
+                        && other.time() != row.time())) {
+          movedByFiles.add(row.borrower());
+        }
         return;
       }
       send(change, mishaps.contains(Mishap.SPOILS) && random.nextInt(4) == 0 ? spoiler : Flaw.NONE);
@@ -419,10 +447,12 @@ class DatabaseModelTest {
       Tuple before = change.before() == null ? null : connector.logged(change.before());
       Tuple row = requireNonNull(change.after() == null ? before : change.after());
       String key = connector.keyOf(row);
+      sent.add(new Sent(row, change.after() == null, topic.partitionOf(key), node.now(), checks));
+      hasRejects |= flaw != Flaw.NONE && !isMended;
       long timestamp = mishaps.contains(Mishap.BACKDATES) ? row.time() : node.now();
       if (connector.valueOf(before, change.after(), flaw, random) instanceof String value) {
         topic.send(key, value, timestamp);
-        diary.add(key + " " + value);
+        diary.add("%s in %d: %s".formatted(key, topic.partitionOf(key), value));
       }
       if (change.after() == null && connector.shape() != Shape.PLAIN_SOURCE) {
         topic.send(key, null, timestamp);
@@ -447,32 +477,73 @@ class DatabaseModelTest {
                 .forEach(this::send);
         default -> {}
       }
+      hasLostRecords |= node.lacksUnreadRecords();
     }
 
-    boolean mayMark() {
+    /** Each excuse is something that has happened, and where possible to this very borrower. */
+    private boolean mayMark(long borrower) {
+      List<Sent> own =
+          sent.stream().filter(one -> Objects.equals(one.row().borrower(), borrower)).toList();
       return !connector.isDocumented()
           || wasTruncated
-          || hasStopped
-          || !database.values().containsAll(imported)
-          || mishaps.contains(Mishap.COMPACTS)
-          || mishaps.contains(Mishap.EXPIRES)
-          || (mishaps.contains(Mishap.SPOILS) && !isMended)
-          // Level 4 kept no record of a row without the flag, so a reject conflicts with it.
-          || (mishaps.containsAll(Set.of(Mishap.UPGRADES, Mishap.SPOILS))
+          || hasLostRecords
+          || hasRejects
+          || movedByFiles.contains(borrower)
+          // No streamed row beats a batch's.
+          || imported.stream()
+              .anyMatch(
+                  row ->
+                      Objects.equals(row.borrower(), borrower)
+                          && (!database.containsValue(row) || mayBeTakenFor(row, own)))
+          || anyHaveNoOrder(own);
+    }
+
+    private boolean anyHaveNoOrder(List<Sent> some) {
+      return some.stream()
+          .anyMatch(first -> some.stream().anyMatch(next -> haveNoOrder(first, next)));
+    }
+
+    /** Whether a reject's row may have a version that it can't be ordered with. */
+    private boolean mayConflict() {
+      return posts
+          || anyHaveNoOrder(sent)
+          || connector.shape() == Shape.PLAIN_SOURCE
+          // Level 4 kept no record of a row without the flag.
+          || (mishaps.contains(Mishap.UPGRADES)
               && connector.isSource()
-              && connector.form() == Debezium.Form.PARTLY_REWRITTEN)
-          // A reject stays conflicting if its row has a version whose record is not kept.
-          || (mishaps.contains(Mishap.SPOILS) && (posts || connector.shape() == Shape.PLAIN_SOURCE))
-          // A row that is posted to a view may overtake a deletion.
-          || (posts
-              && !connector.isSource()
-              && reading != Reading.LIVE
-              && changes.stream().anyMatch(change -> change.after() == null))
-          // Clocks can't order two partitions' records that are a moment apart.
-          || ((mishaps.contains(Mishap.HURRIES) || mishaps.contains(Mishap.BACKDATES))
-              && (posts
-                  || mishaps.contains(Mishap.GROWS)
-                  || connector.shape() == Shape.VIEW_OF_MANY_ROWS));
+              && connector.form() == Debezium.Form.PARTLY_REWRITTEN);
+    }
+
+    /** Whether two compete, and neither offsets, timestamps nor acceptance show which is later. */
+    private boolean haveNoOrder(Sent first, Sent next) {
+      if (first.at() >= next.at()
+          || first.partition() == next.partition()
+          || !Objects.equals(first.row().borrower(), next.row().borrower())
+          || isKnownToFollowAcceptance(first, next)) {
+        return false;
+      }
+      boolean compete =
+          first.row().id() == next.row().id()
+              || (!connector.isSource()
+                  && (first.row().time() == next.row().time()
+                      || first.isDeletion()
+                      || next.isDeletion()));
+      return compete
+          && (mishaps.contains(Mishap.BACKDATES) || next.at() - first.at() < 3 * Times.SECOND);
+    }
+
+    private boolean isKnownToFollowAcceptance(Sent first, Sent next) {
+      int checksBetween = next.checksBefore() - first.checksBefore();
+      // With no timestamp, only a watermark from a few seconds later dates the next.
+      return mishaps.contains(Mishap.BACKDATES)
+          ? checksBetween > 1 && !mishaps.contains(Mishap.HURRIES)
+          : checksBetween > 0 && next.at() - first.at() > 2 * Times.MILLISECOND;
+    }
+
+    /** Nothing says which key an imported row has, if the topic never had it. */
+    private boolean mayBeTakenFor(Tuple importedRow, List<Sent> own) {
+      return writers == Writers.IMPORTS_THEN_CONNECTOR
+          && own.stream().anyMatch(one -> one.row().time() < importedRow.time());
     }
 
     private void catchUpAndCheck() {
@@ -481,6 +552,7 @@ class DatabaseModelTest {
         isRead = node.read(random.nextInt(1, 4));
       }
       diary.add("read");
+      checks++;
       for (long borrower = 0; borrower < BORROWERS; borrower++) {
         check(new Question(borrower, node.now(), node.now()));
         // A view's earlier times have versions that the database has overwritten.
@@ -511,7 +583,9 @@ class DatabaseModelTest {
           connector.isSource()
               ? List.of(rows.stream().mapToLong(Tuple::amount).sum(), (long) rows.size())
               : List.of(newest == null ? 0 : newest.amount());
-      boolean isRight = answer.isMarked() ? mayMark() || isAhead : answer.values().equals(truth);
+      boolean isExcused = mayMark(question.borrower()) || isAhead;
+      unmarkable += isExcused ? 0 : 1;
+      boolean isRight = answer.isMarked() ? isExcused : answer.values().equals(truth);
       if (tied.contains(question.borrower())) {
         isRight |=
             answer.isMarked()

@@ -68,11 +68,16 @@ final class ModelTopic {
     logs.replaceAll(_ -> new Log());
   }
 
-  private void append(long shift, String key, @Nullable String value, long timestamp) {
-    Log log =
-        logs.get(
-            Math.floorMod(
-                Utils.toPositive(Utils.murmur2(key.getBytes(UTF_8))) + shift, logs.size()));
+  int partitionOf(String key) {
+    return Utils.toPositive(Utils.murmur2(key.getBytes(UTF_8))) % logs.size();
+  }
+
+  boolean hasAllFrom(int partition, long offset) {
+    return logs.get(partition).entries.tailMap(offset).size() == end(partition) - offset;
+  }
+
+  private void append(int shift, String key, @Nullable String value, long timestamp) {
+    Log log = logs.get((partitionOf(key) + shift) % logs.size());
     log.entries.put(log.end++, new Entry(key, value, timestamp / Times.MILLISECOND));
   }
 

@@ -198,6 +198,13 @@ final class OneShardNode implements AutoCloseable {
     restartReader();
   }
 
+  /** Whether the topic has dropped a record that the shard has not passed. */
+  synchronized boolean lacksUnreadRecords() {
+    return !IntStream.range(0, topic.partitions())
+        .allMatch(
+            at -> topic.hasAllFrom(at, marks.get(at) instanceof Mark last ? last.toOffset() : 0));
+  }
+
   boolean hasSeenMisKeying() {
     return status.sawMisKeying();
   }
@@ -257,8 +264,7 @@ final class OneShardNode implements AutoCloseable {
     RowBatch rows =
         new JsonRows(new RowReader(table().schema().withPaths(Map.of())))
             .readAll(json.getBytes(UTF_8));
-    if (table().kind() == Table.Kind.SOURCE
-        && (table().hasFixedEntity() || table().kafka() != null)) {
+    if (table().kind() == Table.Kind.SOURCE) {
       rows = rows.asPosted(table().hasFixedEntity());
     }
     write(ShardWrite.streamed(table().id(), rows, List.of())).join();

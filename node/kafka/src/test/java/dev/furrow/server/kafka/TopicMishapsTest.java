@@ -78,7 +78,7 @@ class TopicMishapsTest {
 
   @Test
   void whereKeysNameRowsItTakesOnlyThePast() {
-    defineView("keyed_by_row: true,");
+    defineView("keyed_by_row: true, keyed_by_entity: true,");
     send(1, DAY_AGO - Times.DAY, 800);
     send(1, DAY_AGO, 400);
     topic.compact();

@@ -8,7 +8,6 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.features.Status;
 import dev.furrow.features.Values;
-import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Corrections that an older version beats, unlike those of {@link TopicMishapsTest}. */
+/** No older version beats a correction unmarked, however late it is read. */
 class UndoneCorrectionsTest {
   private static final long DAY_AGO = OneShardNode.START - Times.DAY;
   private static final String TABLE =
@@ -41,7 +40,6 @@ class UndoneCorrectionsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"plain", "source", "", "keyed_by_row: true,"})
-  @KnownBug(failsWith = "amount that was posted ahead")
   void aRecordDatedAheadAndReadAfterItsTimeUndoesNoPost(String table) {
     define(table);
     long ahead = OneShardNode.START + 30 * Times.MINUTE;
@@ -54,7 +52,6 @@ class UndoneCorrectionsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "amount that was posted three days ago")
   void aPlainSourcesBacklogOfThreeDaysUndoesNoPost() {
     defineSource("");
     send(1, DAY_AGO, 9000);
@@ -67,9 +64,9 @@ class UndoneCorrectionsTest {
         .isIn("7", "marked");
   }
 
-  @Test
-  @KnownBug(failsWith = "amount that was posted before the topic")
-  void theBacklogOfATopicThatAPlainSourceGainsUndoesNoPost() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "fixed_entity: true,"})
+  void theBacklogOfATopicThatAPlainSourceGainsUndoesNoPost(String lines) {
     node.define(
         """
         sources: [{name: payments, team: t, entity: borrower, id: id, time: at, fields: {amount: long},
@@ -79,7 +76,7 @@ class UndoneCorrectionsTest {
     node.pass(Times.MINUTE);
     node.post(row(1, DAY_AGO, 7));
     node.pass(Times.MINUTE);
-    defineSource("");
+    defineSource(lines);
     catchUp();
     assertThat(amount(1, node.now()))
         .as("amount that was posted before the topic")
@@ -87,7 +84,6 @@ class UndoneCorrectionsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "amount of the imported row")
   void aChangeDatesBackAnImportedRowThatTheTopicNeverHad() {
     defineView("fixed_entity: true,", "keyed_by_row: true,");
     send(2, DAY_AGO, 9000);
@@ -101,6 +97,20 @@ class UndoneCorrectionsTest {
     catchUp();
     assertThat(amount(2, node.now())).as("a row that the topic had").isIn("7", "marked");
     assertThat(amount(1, node.now())).as("amount of the imported row").isIn("7", "marked");
+  }
+
+  @Test
+  void compactionHidesNoDeletionOfARowWhoseIdWentToAnotherEntity() {
+    defineView("fixed_entity: true,", "keyed_by_row: true,");
+    topic.send("loan", row(1, DAY_AGO, 9000), node.now());
+    catchUp();
+    node.pass(Times.MINUTE);
+    topic.send("loan", row(1, DAY_AGO, 9000).replace("}", ",\"__deleted\":true}"), node.now());
+    topic.send("loan", row(2, DAY_AGO, 7), node.now());
+    topic.compact();
+    catchUp();
+    node.pass(2 * Times.HOUR);
+    assertThat(amount(1, node.now())).isEqualTo("marked");
   }
 
   private void define(String sourceOrViewsKafka) {
