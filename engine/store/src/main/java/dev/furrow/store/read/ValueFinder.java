@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +97,9 @@ public final class ValueFinder {
           mayBeDeletedAhead(
               row.block().time(row.from()), table, entity, eventTime, sight, onLongWork);
     }
-    if (!isInDoubt && row instanceof BlockSlice slice && table.has(Companion.RECORDS)) {
+    if (!isInDoubt
+        && row instanceof BlockSlice slice
+        && (table.has(Companion.RECORDS) || table.has(Companion.DELETIONS))) {
       isInDoubt = mayBeDatedBack(slice, table, entity, sight, onLongWork);
     }
     return row;
@@ -115,33 +118,31 @@ public final class ValueFinder {
 
     hasSoughtDeletions = true;
     long time = timeOf(row);
-    List<Part> parts = List.of(table.companion(Companion.RECORDS).parts());
+    TimeRange earlier = new TimeRange(Times.BEGINNING, time);
+    long since = batch.publishedAt();
+    Predicate<Note> mayBeLater =
+        note ->
+            note.provenance().role().mayNameRow()
+                && note.provenance().writtenBy() >= Math.min(time, since);
     Set<Long> keys = new HashSet<>();
-    for (Note note :
-        notes.find(
-            table,
-            parts,
-            entity,
-            new TimeRange(Times.BEGINNING, time),
-            batch.publishedAt(),
-            sight.acceptedBy(),
-            _ -> true,
-            onLongWork)) {
-      Provenance record = note.provenance();
-      if (record.role().mayNameRow() && record.writtenBy() >= Math.min(time, batch.publishedAt())) {
-        keys.add(record.key());
-      }
+    // The change before a deletion may be a reject.
+    for (Companion kind : List.of(Companion.RECORDS, Companion.DELETIONS)) {
+      List<Part> parts = List.of(table.companion(kind).parts());
+      notes
+          .find(table, parts, entity, earlier, since, sight.acceptedBy(), mayBeLater, onLongWork)
+          .forEach(note -> keys.add(note.provenance().key()));
     }
     if (keys.isEmpty()) {
       return false;
     }
 
+    List<Part> parts = List.of(table.companion(Companion.RECORDS).parts());
     for (Note note :
         notes.find(table, parts, entity, TimeRange.ALL, sight.acceptedBy(), onLongWork)) {
       if (note.time() == time) {
         return false;
       }
-      if (note.acceptedAt() < batch.publishedAt()) {
+      if (note.acceptedAt() < since) {
         keys.remove(note.provenance().key());
       }
     }

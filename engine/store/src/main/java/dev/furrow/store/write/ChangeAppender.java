@@ -12,7 +12,6 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.store.Note;
 import dev.furrow.store.Rivals;
 import dev.furrow.store.Rivals.Verdict;
-import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.RowId;
 import dev.furrow.store.read.IdFinder;
 import dev.furrow.store.read.IdFinder.Places;
@@ -32,7 +31,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,13 +99,7 @@ final class ChangeAppender {
     Map<Identity, Event> events = new HashMap<>();
     Map<Identity, List<Note>> known = new HashMap<>();
     Map<EntityKey, Newcomers> newcomers = Newcomers.byEntity(write);
-    boolean hasRecordOfChangeFeed =
-        IntStream.range(0, rows.size())
-            .anyMatch(
-                row ->
-                    rows.provenance(row) instanceof Provenance record
-                        && !record.isPosted()
-                        && !record.isOfPlainSource());
+    Map<EntityKey, Set<Long>> recordTimes = timesOfRecords();
     idsOf(row -> rows.provenance(row) != null)
         .forEach(
             (entity, ids) -> {
@@ -134,8 +126,11 @@ final class ChangeAppender {
                 long from = isJudged ? fresh.rivalsAcceptedFrom() : Times.BEGINNING;
                 finder.notes(table.companion(Companion.CHANGES), entity, ids, from, weigh);
               }
-              if (isJudged && hasRecordOfChangeFeed) {
-                findPlainPosts(entity, ids, fresh.rivalsAcceptedFrom(), weigh);
+              if (isJudged && recordTimes.containsKey(entity)) {
+                Set<Long> times = new TreeSet<>(recordTimes.get(entity));
+                own.values().forEach(event -> times.addAll(event.places.streamed()));
+                times.forEach(
+                    time -> findPlainPosts(entity, time, ids, fresh.rivalsAcceptedFrom(), weigh));
               }
             });
     known.forEach(
@@ -167,17 +162,29 @@ final class ChangeAppender {
     }
   }
 
+  private Map<EntityKey, Set<Long>> timesOfRecords() {
+    Map<EntityKey, Set<Long>> times = new HashMap<>();
+    for (int row = 0; row < rows.size(); row++) {
+      if (rows.provenance(row) instanceof Provenance record
+          && !record.isPosted()
+          && !record.isOfPlainSource()) {
+        times.computeIfAbsent(rows.entity(row), _ -> new HashSet<>()).add(rows.eventTime(row));
+      }
+    }
+    return times;
+  }
+
   /** What was posted before the source became a change feed has no notes. */
-  private void findPlainPosts(EntityKey entity, Set<RowId> ids, long from, Consumer<Note> found) {
+  private void findPlainPosts(
+      EntityKey entity, long time, Set<RowId> ids, long from, Consumer<Note> found) {
     write.recent.visit(
         entity,
-        TimeRange.ALL,
+        new TimeRange(time, time + 1),
         from,
         (stored, row) -> {
           if (PlainEvents.postmarkOf(stored, row) instanceof Postmark mark
               && mark.partition() < 0
               && ids.contains(RowId.of(stored, row))) {
-            long time = stored.cell(Columns.TIME, row);
             found.accept(
                 new Note(time, RowId.of(stored, row), mark.acceptedAt(), Provenance.POSTED_NOW));
           }

@@ -533,11 +533,9 @@ class DatabaseModelTest {
     }
 
     private boolean isKnownToFollowAcceptance(Sent first, Sent next) {
-      int checksBetween = next.checksBefore() - first.checksBefore();
-      // With no timestamp, only a watermark from a few seconds later dates the next.
-      return mishaps.contains(Mishap.BACKDATES)
-          ? checksBetween > 1 && !mishaps.contains(Mishap.HURRIES)
-          : checksBetween > 0 && next.at() - first.at() > 2 * Times.MILLISECOND;
+      return !mishaps.contains(Mishap.BACKDATES)
+          && next.checksBefore() > first.checksBefore()
+          && next.at() - first.at() > 2 * Times.MILLISECOND;
     }
 
     /** Nothing says which key an imported row has, if the topic never had it. */
