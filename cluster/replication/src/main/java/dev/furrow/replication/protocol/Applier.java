@@ -1,9 +1,12 @@
 package dev.furrow.replication.protocol;
 
 import dev.furrow.catalog.shards.Cut;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
 import dev.furrow.replication.CopyStatus.State;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.protocol.ShardLog.Logged;
+import dev.furrow.store.CorruptStoreException;
 import dev.furrow.store.Progress;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,6 +38,7 @@ final class Applier {
   private boolean opened;
   private boolean restoring;
   private boolean failing;
+  private boolean hasWarned;
   private long retryAt;
   private long applied;
   private long readableAt;
@@ -228,18 +232,27 @@ final class Applier {
         work,
         result -> {
           failing = false;
+          hasWarned = false;
           done.accept(result);
           endJob(eitherWay);
         },
         failure -> {
-          if (!failing) {
+          if (!hasWarned) {
             LOG.warn("Shard {}: can't {} this copy, and will keep trying", shard, verb, failure);
           }
-          failing = true;
+          hasWarned = true;
+          failing |= !(restoring && isDonors(failure));
           retryAt = environment.nowMillis() + RETRY_MILLIS;
           UnreadableEntryException.forgetCause(failure, log);
           endJob(eitherWay);
         });
+  }
+
+  /** A failing copy takes its whole node out of service, so a peer's trouble must not count. */
+  private static boolean isDonors(Throwable failure) {
+    return failure instanceof FurrowException known
+        && !(known instanceof CorruptStoreException)
+        && known.code() != ErrorCode.INTERNAL;
   }
 
   private void endJob(Runnable eitherWay) {
