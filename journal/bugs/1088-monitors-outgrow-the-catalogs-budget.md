@@ -6,8 +6,11 @@
 
 **Cause.** The budget is asked before a user's command, and the leader adds results unasked.
 
-**Fix.** A monitor counts 40 KB from the start, and an apply of over four is judged by what it would add. A team then has room for about 470 on that heap.
+**Fix.** For an apply that adds one, each monitor counts 40 KB, and an apply of over four is judged by what it would add. A team then has room for about 470 on that heap.
+
+**Failed attempt.** Counting them so for every command. The young monitors of 0.4.0 could then fill the budget at the upgrade, and refuse all applies and loads, as a tester (a model) suspected: `youngMonitorsOfAnEarlierReleaseKeepOutOnlyFurtherMonitors`.
 
 **Test.** `CatalogBudgetTest.monitorsCountWithTheResultsThatTheyWillKeep`.
 
 **Left.** A monitor that always fails keeps more text, and may count about twice that.
+Other records may take the room that results will need.

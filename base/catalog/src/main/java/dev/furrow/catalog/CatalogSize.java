@@ -10,6 +10,7 @@ import dev.furrow.catalog.tables.FileList;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.Json;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,7 +40,6 @@ public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
   private static final int ANNEXED_RESULT_BYTES = 100;
   private static final int ERASURE_BYTES = 52;
 
-  /** Nobody is asked before a result is added, so a monitor counts with all that it will keep. */
   private static final int MONITOR_BYTES = Monitor.RESULTS_KEPT * 400;
 
   private static final JsonMapper WITHOUT_LISTS =
@@ -58,6 +58,16 @@ public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
 
   public long total() {
     return byTeam.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** As it will be once these monitors of the catalog have all the results that they keep. */
+  public CatalogSize withGrown(Collection<Monitor> monitors) {
+    Map<String, Long> grown = new HashMap<>(byTeam);
+    for (Monitor monitor : monitors) {
+      long growth = Math.max(0, MONITOR_BYTES - Json.bytes(monitor).length);
+      grown.merge(monitor.definition().team(), growth, Long::sum);
+    }
+    return new CatalogSize(grown, listedBytes);
   }
 
   /** Follows a catalog's changes. */
@@ -118,7 +128,6 @@ public record CatalogSize(Map<String, Long> byTeam, long listedBytes) {
     private static long bytes(@Nullable Object record) {
       return switch (record) {
         case null -> 0;
-        case Monitor monitor -> Math.max(MONITOR_BYTES, Json.bytes(monitor).length);
         case Erasure _ -> ERASURE_BYTES;
         case Load load when load.annex() != null -> ANNEXED_LOAD_BYTES;
         case GateResult result when result.annex() != null ->

@@ -41,15 +41,21 @@ public record CatalogBudget(long bytes) {
       }
       after = before.with(preview.changes());
     }
-    if (!hasRoom(after.size(), actor, command)) {
+    // Nobody is asked before a result is added, so a new monitor needs room for all that will come.
+    CatalogSize size =
+        addsMonitor(known, command) ? after.size().withGrown(after.monitors()) : after.size();
+    if (!hasRoom(size, actor, command)) {
       throw FurrowException.refused(
           "the catalog has no room for more from team %s, whose records take %d KiB of %d in all; this node's heap allows %d KiB (give the nodes more memory)"
               .formatted(
-                  actor.team(),
-                  after.size().of(actor.team()) >> 10,
-                  after.size().total() >> 10,
-                  bytes >> 10));
+                  actor.team(), size.of(actor.team()) >> 10, size.total() >> 10, bytes >> 10));
     }
+  }
+
+  private static boolean addsMonitor(Catalog known, Command command) {
+    return command instanceof Command.Apply apply
+        && apply.definitions().monitors().stream()
+            .anyMatch(one -> known.findMonitor(one.name()) == null);
   }
 
   private static boolean mayAddMuch(Command command) {

@@ -70,6 +70,18 @@ class CatalogBudgetTest {
     run(owner, monitors(2));
   }
 
+  @Test
+  void youngMonitorsOfAnEarlierReleaseKeepOutOnlyFurtherMonitors() {
+    Actor owner = cluster.token("owner", "cards", Role.MODEL_OWNER);
+    cluster.run(owner, monitors(20));
+
+    run(owner, monitors(20));
+    run(
+        owner,
+        Harness.applying("gates: [{model: other, team: cards, checks: {recorded: [review]}}]"));
+    assertThatThrownBy(() -> admit(owner, monitors(21))).hasMessageContaining("no room");
+  }
+
   private static Command monitors(int count) {
     return Harness.applying(
         IntStream.range(0, count)
