@@ -8,6 +8,8 @@
 
 **Fix.** `Columns.requireScorable` holds each row of both to a score's limit, before any is scored.
 
+**Failed attempt.** It counted characters, so other scripts passed with three times the bytes, and escapes with six. A tester (a model) saw that.
+
 **Test.** `HeavyRequestsTest.otherProtocolsPutNoLargerInputsInTheLogThanAScoreMay`.
 
 **Cost.** A caller who sent more for one entity now gets 413. Larger decisions that are already stored stay, and are as costly to search.

@@ -286,10 +286,20 @@ class HeavyRequestsTest {
 
   @Test
   void otherProtocolsPutNoLargerInputsInTheLogThanAScoreMay() {
-    Map.of(32_000, 200, 33_000, 413)
+    Map.of(
+            "x".repeat(32_000),
+            200,
+            "x".repeat(33_000),
+            413,
+            "€".repeat(10_000),
+            200,
+            "€".repeat(11_000),
+            413,
+            "\1".repeat(6_000),
+            413)
         .forEach(
-            (length, status) -> {
-              List<String> memo = List.of("x".repeat(length));
+            (text, status) -> {
+              List<String> memo = List.of(text);
               Object lookup =
                   Map.of(
                       "feature_service",

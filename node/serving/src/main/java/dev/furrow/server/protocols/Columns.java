@@ -50,8 +50,8 @@ final class Columns {
 
   private static final long MAX_VALUES = AnswerMemory.MAX_BYTES / BYTES_PER_VALUE;
 
-  /** A name's quotes, its colon and a comma. */
-  private static final int PUNCTUATION = 4;
+  /** A colon and a comma. */
+  private static final int PUNCTUATION = 2;
 
   private static final ObjectReader ANSWERS = Json.MAPPER.reader(new WithPoints());
 
@@ -83,7 +83,10 @@ final class Columns {
     for (ObjectNode row : rows) {
       long length = 0;
       for (Map.Entry<String, JsonNode> input : row.properties()) {
-        length += input.getKey().length() + PUNCTUATION + input.getValue().asString("").length();
+        JsonNode value = input.getValue();
+        length += Json.bytes(input.getKey()).length + PUNCTUATION;
+        // Written out, a number with a large exponent would be all of its digits.
+        length += value.isString() ? Json.bytes(value).length : value.asString("").length();
       }
       if (length > Scoring.MAX_BODY_BYTES) {
         throw new FurrowException(
