@@ -42,16 +42,29 @@ Each trial that found a bug was repeated after its fix, except those of 1086 and
 | What | Its bound | Ran | After a crash |
 |---|---|---|---|
 | Monitors | Four at once, one for a team; ten minutes | 5,600 due each second: held | Backs off, and `status` says so |
-| Backfill, upkeep | A thread for two cores | 750 large aggregates, and 250 with `newest`: held | Starts again at once |
-| Purge | A thread for four cores | 929 erasures among 100,000 events, asked six times at once: held | Starts again at once |
-| A topic's reader | Its decoders' | As above | The next owner reads the same record at once |
-| Horizons, the annex, the survey of posts, old rejects, the archive's sweep and scrub | One at a time, for old rejects one a table; most on a virtual thread | Only read | Starts again at once |
+| Backfill, upkeep | A thread for two cores | 750 large aggregates, and 250 with `newest`: held | Pauses: [1290](bugs/1290-crashed-jobs-end-the-next-node.md) |
+| Purge | A thread for four cores | 929 erasures among 100,000 events, asked six times at once: held | Pauses: [1290](bugs/1290-crashed-jobs-end-the-next-node.md) |
+| A topic's reader | Its decoders' | As above | Pauses, once the node that crashed is back |
+| Horizons, the annex, the survey of posts, old rejects, the archive's sweep and scrub | One at a time, for old rejects one a table; most on a virtual thread | Only read | Pauses: [1290](bugs/1290-crashed-jobs-end-the-next-node.md) |
+
+## A second pass
+
+These had three nodes of 384 MiB and 246 MB of rows, but no second team. *Held* means only that no node died.
+
+| What | Its bound | Ran | Result |
+|---|---|---|---|
+| Many topics at once | A third of the heap | 30 tables, each 53 MB behind, on one node | [1292](bugs/1292-many-backlogs-fill-the-heap.md) |
+| Protobuf's imports | 4 MiB together | 200 of 0.9 MB, in a decoder alone | [1293](bugs/1293-protobuf-imports-fill-the-heap.md) |
+| Gate runs | 16 MiB; two at once, one for a team | 230,000 rows of 200 features, six at once, of which five got 429 | Held |
+| Continuous backup, to a folder | A scratch file; two uploads | While the rows were written | Held |
+| Backups, the archive's scrub | Administrators; no limit at once | 30 of each at once, and one download | Held |
+| Restore and its confirmation | A 256th of the heap ahead, for each shard | From the folder and from the archive, onto one node | Held |
+| Sign-on's tokens | One thread, 4,096 waiting, 16 MiB kept | Only read | Bounded |
+| `upgrade finish` | One command | Only its route was read | Bounded |
 
 ## Not done
 
-- **Only monitors back off after a crash.** No record or job is known that still ends a node, but one that did would end the next, as 1085 did. No attempt was made.
-  It needs a stored note of each start, and a way to tell such a death from a kill, or every failover would wait.
 - The jobs, other than monitors, count for the cluster and not for a team.
 - The decisions that wait to be stored have a budget for each shard, and none for a team. Inference calls with rows of 1 MB once cost another team 2 of 41 scores. With rows of 32 KiB that did not recur.
-- **Neither read nor run:** continuous backup, restore and its confirmation, the archive's uploads and cache, `upgrade finish`, withdrawals, canaries, policies, gate runs, the parsing of sign-on's tokens,
-  certificates, composite keys, nested JSON, change feeds, and many topics at once. Slow callers were not tried.
+- **Neither read nor run:** the archive's uploads of old runs and its cache, S3, withdrawals, canaries, policies, certificates, composite keys, nested JSON, and the store's side of change feeds.
+  Slow callers were not tried, nor many tables that meet records of megabytes at once.

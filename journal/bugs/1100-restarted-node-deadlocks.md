@@ -13,4 +13,4 @@ OpenJDK's change 8369019 describes this kind of deadlock.
 
 **Cost.** A thread, and a pause of a second or more where the node would have hung. A starved node gets carriers too, with up to 16,384 empty tasks for each.
 
-**Left.** A leader whose `registry` thread hangs for another reason still keeps the lead.
+**See also** [1291](1291-hung-leader-keeps-the-lead.md), for a `registry` thread that hangs for another reason.

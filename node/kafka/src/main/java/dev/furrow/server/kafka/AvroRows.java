@@ -58,8 +58,11 @@ final class AvroRows extends FramedRows {
     };
   }
 
-  /** Registries accept defaults and names that Avro would not, and neither shapes the bytes. */
-  private static Schema parse(int id, String text) {
+  /**
+   * Registries accept defaults and names that Avro would not, and neither shapes the bytes. One at
+   * a time, since parsing takes many times the text.
+   */
+  private static synchronized Schema parse(int id, String text) {
     try {
       Schema schema =
           new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false).parse(text);
@@ -93,7 +96,7 @@ final class AvroRows extends FramedRows {
   private Column column(Member object, Schema record, Schema.Field field, ReadingRules rules) {
     Member member = memberFor(object, record, field);
     if (member == null) {
-      undeclared.add(object.pathTo(field.name()));
+      noteUndeclared(object.pathTo(field.name()));
       return () -> skip(field.schema(), 0);
     }
     List<?> tags = field.getObjectProp("confluent:tags") instanceof List<?> own ? own : List.of();

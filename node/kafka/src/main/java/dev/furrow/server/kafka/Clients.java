@@ -137,14 +137,8 @@ final class Clients {
   /** In no consumer group: the registry assigns partitions, and the shards keep the offsets. */
   PinnedConsumer consumer(Topic topic) {
     return consumer(
-        topic,
-        Map.of(
-            "isolation.level",
-            "read_committed",
-            "max.poll.records",
-            POLL_RECORDS,
-            "fetch.max.bytes",
-            8 << 20));
+            topic, Map.of("isolation.level", "read_committed", "max.poll.records", POLL_RECORDS))
+        .sharingRoom();
   }
 
   /** Each poll gives one whole batch, since a broker sends the first whatever its size. */

@@ -34,6 +34,8 @@ final class Fetches extends AbstractSet<Integer> {
   private final Set<Integer> answered = new HashSet<>();
   private boolean isLimited;
   private IntConsumer hold = _ -> {};
+  private IntConsumer resize = _ -> {};
+  private int mostBytes;
 
   Fetches(LongSupplier nanos) {
     this.nanos = nanos;
@@ -44,6 +46,15 @@ final class Fetches extends AbstractSet<Integer> {
     Innards.set(fetcher, "nodesWithPendingFetchRequests", this);
     Object settings = Innards.get(fetcher, "fetchConfig");
     hold = millis -> Innards.set(settings, "maxWaitMs", millis);
+    resize = bytes -> Innards.set(settings, "maxBytes", bytes);
+  }
+
+  /** A broker sends its first batch whatever the size. */
+  void limitEachTo(int bytes) {
+    if (bytes != mostBytes) {
+      mostBytes = bytes;
+      resize.accept(bytes);
+    }
   }
 
   void expectSilence(boolean expects) {

@@ -23,12 +23,9 @@ import java.util.Set;
  */
 abstract class FramedRows {
   private static final int HEADER_BYTES = 5;
-  private static final int MOST_SCHEMAS = 1_000;
+  private static final int MOST_REFUSALS = 1_000;
+  private static final int MOST_UNDECLARED = 1_000;
   private static final int LONGEST_DECIMAL = 64;
-
-  /** As text. Parsed, they take several times as much. */
-  private static final long MOST_SCHEMA_BYTES =
-      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
 
   /** A registry may be asked before it has heard of a new schema, so its refusals expire. */
   private static final long REFUSAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -49,9 +46,8 @@ abstract class FramedRows {
   private final String format;
   private final RowReader reader;
   private final Member root;
-  private final Map<Integer, Layout> layouts = new HashMap<>();
+  private final KeptSchemas layouts = new KeptSchemas();
   private final Map<Integer, Refusal> unusable = new HashMap<>();
-  private long forgottenBytes;
 
   FramedRows(String format, RowReader reader, SchemaRegistry registry) {
     this.registry = registry;
@@ -83,7 +79,7 @@ abstract class FramedRows {
   }
 
   private Layout layout(int id) {
-    Layout known = layouts.get(id);
+    Layout known = layouts.find(id);
     if (known != null) {
       return known;
     }
@@ -91,22 +87,26 @@ abstract class FramedRows {
     if (refusal != null && System.nanoTime() - refusal.since() < REFUSAL_NANOS) {
       throw refusal.cause();
     }
-    if (layouts.size() + unusable.size() >= MOST_SCHEMAS
-        || registry.fetchedBytes() - forgottenBytes > MOST_SCHEMA_BYTES) {
-      forgottenBytes = registry.fetchedBytes();
-      layouts.clear();
+    if (unusable.size() >= MOST_REFUSALS) {
       unusable.clear();
-      undeclared.clear();
     }
     try {
+      long bytesBefore = registry.fetchedBytes();
       Layout layout = fetchLayout(id, root);
-      layouts.put(id, layout);
+      layouts.keep(id, layout, registry.fetchedBytes() - bytesBefore);
       return layout;
     } catch (FurrowException e) {
       if (e.code() == ErrorCode.BAD_INPUT) {
         unusable.put(id, new Refusal(e, System.nanoTime()));
       }
       throw e;
+    }
+  }
+
+  /** It outlasts its schema, since it may be the only sign that a field is misspelt. */
+  final void noteUndeclared(String path) {
+    if (undeclared.size() < MOST_UNDECLARED) {
+      undeclared.add("%.200s".formatted(path));
     }
   }
 

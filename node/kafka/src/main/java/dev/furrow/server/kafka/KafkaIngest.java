@@ -203,11 +203,13 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
 
   private void supervise() {
     readers.values().removeIf(reader -> !reader.isRunning());
-    for (Table table : timeline.catalog().tables()) {
-      Assignment assignment = Assignment.of(self, timeline, table.id());
-      if (assignment == null) {
-        continue;
-      }
+    List<Assignment> assignments =
+        timeline.catalog().tables().stream()
+            .flatMap(table -> Stream.ofNullable(Assignment.of(self, timeline, table.id())))
+            .toList();
+    ReaderRoom.shareAmong(assignments.size());
+    for (Assignment assignment : assignments) {
+      Table table = assignment.table();
       oldRejects.markOnce(assignment);
       if (!readers.containsKey(table.id())) {
         Reach reach = reaches.computeIfAbsent(table.id(), id -> new Reach(self, timeline, id));

@@ -20,6 +20,11 @@ import org.apache.kafka.common.Uuid;
  */
 final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
   private final PollRoom room;
+  private final Metadata metadata;
+
+  /** A sampler does not, since it needs a whole batch in one poll. */
+  private boolean sharesRoom;
+
   private final Fetches fetches = new Fetches(System::nanoTime);
   private final Unpacker unpacker = new Unpacker();
   private final TransactionOffsets transactions = new TransactionOffsets();
@@ -35,7 +40,7 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
     fetches.install(this);
     BoundedBatches.install(this, unpacker, transactions);
     BoundedChannels.install(this, "delegate", "client", "client", "selector");
-    Metadata metadata = (Metadata) Innards.get(this, "delegate", "metadata");
+    metadata = (Metadata) Innards.get(this, "delegate", "metadata");
     metadata.addClusterUpdateListener(
         _ -> {
           for (Uuid id : metadata.topicIds().values()) {
@@ -44,6 +49,11 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
             }
           }
         });
+  }
+
+  PinnedConsumer sharingRoom() {
+    sharesRoom = true;
+    return this;
   }
 
   Fetches fetches() {
@@ -62,7 +72,8 @@ final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
 
   @Override
   public ConsumerRecords<ByteBuffer, ByteBuffer> poll(Duration wait) {
-    room.clear();
+    room.clear(sharesRoom ? ReaderRoom.pollBytes() : ReaderRoom.LARGEST_POLL);
+    fetches.limitEachTo(ReaderRoom.fetchBytes(metadata.fetch().nodes().size()));
     transactions.forgetOld();
     try {
       return super.poll(wait);

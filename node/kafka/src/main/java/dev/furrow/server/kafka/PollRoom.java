@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * deserializer refuses a record, the client returns those before it, and offers it again next time.
  */
 final class PollRoom implements Deserializer<ByteBuffer> {
-  private static final long MOST_BYTES = 16 << 20;
+  private long mostBytes;
 
   /** These tell a record's key and value from the next record's. */
   private @Nullable Headers current;
@@ -20,7 +20,8 @@ final class PollRoom implements Deserializer<ByteBuffer> {
   private long bytes;
 
   /** Call this before each poll. */
-  void clear() {
+  void clear(long allowed) {
+    mostBytes = allowed;
     current = null;
     bytes = 0;
   }
@@ -29,7 +30,7 @@ final class PollRoom implements Deserializer<ByteBuffer> {
   @SuppressWarnings("ReferenceEquality")
   public ByteBuffer deserialize(String topic, Headers headers, ByteBuffer data) {
     if (headers != current) {
-      if (bytes > MOST_BYTES) {
+      if (bytes > mostBytes) {
         throw new SerializationException("the poll is full");
       }
       current = headers;

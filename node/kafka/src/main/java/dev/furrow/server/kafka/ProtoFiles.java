@@ -63,6 +63,7 @@ import java.util.stream.Stream;
  */
 final class ProtoFiles {
   private static final int MOST_IMPORTS = 200;
+  private static final int MOST_TEXT = 4 << 20;
 
   /** Registries know these themselves, and so list no reference for them. */
   private static final Map<String, FileDescriptor> WELL_KNOWN =
@@ -104,6 +105,7 @@ final class ProtoFiles {
   private final SchemaRegistry registry;
   private final Map<SchemaRegistry.Reference, FileDescriptor> imported = new HashMap<>();
   private int fetched;
+  private long text;
 
   private ProtoFiles(SchemaRegistry registry, ReadingRules rules) {
     this.registry = registry;
@@ -117,6 +119,11 @@ final class ProtoFiles {
   }
 
   private FileDescriptor link(String name, SchemaRegistry.Registered schema) {
+    text += schema.text().length();
+    if (text > MOST_TEXT) {
+      throw FurrowException.badInput(
+          "the schema has over %d MiB with its imports; import less".formatted(MOST_TEXT >> 20));
+    }
     Map<String, FileDescriptor> imports = new HashMap<>(WELL_KNOWN);
     for (SchemaRegistry.Reference reference : schema.references()) {
       FileDescriptor file = imported.get(reference);
@@ -177,7 +184,8 @@ final class ProtoFiles {
         && field.getMessageType().getFile().getName().endsWith(".placeholder.proto");
   }
 
-  private static FileDescriptor compile(
+  /** One at a time, since parsing takes many times the text. */
+  private static synchronized FileDescriptor compile(
       String name,
       String text,
       Map<String, FileDescriptor> imports,

@@ -55,7 +55,7 @@ final class ProtobufRows extends FramedRows {
       if (object.get(field.getName()) instanceof Member member) {
         fields.add(reader(member, field, transformed));
       } else {
-        undeclared.add(object.pathTo(field.getName()));
+        noteUndeclared(object.pathTo(field.getName()));
       }
     }
     return message -> fields.forEach(field -> field.accept(message));

@@ -32,13 +32,9 @@ final class ShardFeed {
   /** How long a full feed may hold up the others before it is left behind. */
   private static final long STALL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Unconfirmed rows of one topic on one node, shared out among the shards. */
-  private static final long PIPELINE_BYTES = 32 << 20;
-
   /** Writes that take longer keep scores near their limit. */
   private static final long PROMPT_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private static final long LEAST_SHARE = 256 << 10;
   private static final int MOST_WRITES = 256;
 
   /** A round ends early once it has this much for one write. */
@@ -106,7 +102,7 @@ final class ShardFeed {
   private final TableSchema schema;
 
   private final Topic topic;
-  private final long mostBytes;
+  private final int fedShards;
   private final long markNanos;
   private final Lanes lanes;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
@@ -140,7 +136,7 @@ final class ShardFeed {
     this.schema = schema;
     this.topic = part.topic();
     this.lanes = lanes;
-    mostBytes = Math.max(LEAST_SHARE, PIPELINE_BYTES / part.among());
+    fedShards = part.among();
     markNanos = markInterval(part.among()).toNanos();
     writtenAt = System.nanoTime() - markNanos;
     rows = RowBatch.builder(schema);
@@ -353,7 +349,8 @@ final class ShardFeed {
   }
 
   boolean isFull() {
-    return unconfirmedBytes > mostBytes || waiting.size() + sent.size() > MOST_WRITES;
+    return unconfirmedBytes > ReaderRoom.pipelineBytes(fedShards)
+        || waiting.size() + sent.size() > MOST_WRITES;
   }
 
   boolean hasUnstoredRows() {
