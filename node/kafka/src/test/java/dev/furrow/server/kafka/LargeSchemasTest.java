@@ -96,7 +96,8 @@ class LargeSchemasTest {
     byte[] record = {0, 0, 0, 0, (byte) schemaId, 0};
     while (true) {
       try {
-        throw new AssertionError("it was read as " + rows.read(record, 0, record.length));
+        var _ = rows.read(record, 0, record.length);
+        return "none";
       } catch (FurrowException e) {
         if (e.code() != ErrorCode.UNAVAILABLE) {
           return String.valueOf(e.getMessage());

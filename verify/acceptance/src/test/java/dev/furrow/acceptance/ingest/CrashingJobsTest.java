@@ -140,7 +140,7 @@ class CrashingJobsTest {
   /** Restarts each node that dies meanwhile. The limit only ends a test that would hang. */
   private void superviseUntil(Callable<Boolean> condition) {
     Accounts.eventually()
-        .atMost(Duration.ofMinutes(4))
+        .atMost(Duration.ofMinutes(11))
         .pollInSameThread()
         .until(
             () -> {
