@@ -8,4 +8,4 @@
 
 **Fix.** The node that takes the call refuses it too.
 
-**Test.** None in the suite, since it takes a leader of 0.4.0. The run that showed it was repeated.
+**Test.** `AccessRoutesTest`, with a stand-in for that leader. The run that showed it was repeated.

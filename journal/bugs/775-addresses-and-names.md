@@ -10,10 +10,11 @@
 
 - `AddressRules`: an address that no table has needs an administrator. The tables are the list, so there is no setting, and those in use stay.
 - A token may name its holder, and must under single sign-on if it can register or approve. `Holders` takes two names for one person if their holders match, if a token is named as the username, or if the subjects match at any issuers, since an issuer may only have moved.
+- Nothing tells whose a token without a holder is. So it and a person can't approve each other's versions until `furrow tokens set-holder` has said. Replacing the token would not do, since it stays the author of its versions.
 - People of any issuer but the first are named `oidc:ISSUER#SUB`, so no stored name changes. A block that is turned off is kept, to remember which was the first.
 
-**Left.** Nothing tells whose an older token is if its name does not. An administrator can make a token under any holder. A broker that an administrator has let in can name other brokers.
+**Left.** Two tokens without holders count as two people, as they must without single sign-on. An administrator can make a token under any holder. A broker that an administrator has let in can name other brokers.
 
 **Tests.** `AddressesTest`, `SignOnTest` and `AwkwardCallersTest.noNodeCallsAnAddressThatOnlyAWriterHasNamed`.
 
-**Cost.** A new broker takes an administrator once.
+**Cost.** A new broker takes an administrator once, and so does each older token that registers or approves beside people who sign on.

@@ -8,6 +8,6 @@
 
 **Fix.** `Lender` and `ContinuousBackup` pass over a store that is behind a purge which has left the nodes.
 
-**Test.** `MissedPurgeTest`, for a backup's loan. A peer's loan and a base use the same check, and have no test.
+**Test.** `MissedPurgeTest`, for a backup's loan and a peer's. A base uses the same check, and has no test.
 
 **Cost.** If it is a shard's only copy, repairs and backups wait for its purge.

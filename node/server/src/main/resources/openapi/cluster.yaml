@@ -543,6 +543,29 @@ paths:
                         revoked_at: {$ref: '#/components/schemas/TimeOrNull'}
                         expires_at: {$ref: '#/components/schemas/TimeOrNull'}
                         holder: {type: string}
+  /v1/tokens/{name}/holder:
+    post:
+      operationId: setTokenHolder
+      tags: [Access]
+      summary: Say who has a token that was made without a holder
+      security: [{token: [administrator]}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/IdempotencyKey'}
+        - {$ref: '#/components/parameters/Deadline'}
+        - {$ref: '#/components/parameters/SentAt'}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [holder]
+              properties: {holder: {type: string}}
+      responses:
+        '200':
+          description: The change is committed.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Accepted'}}}
   /v1/tokens/{name}/revoke:
     post:
       operationId: revokeToken

@@ -66,6 +66,18 @@ final class TokensCommand extends Subcommand implements Runnable {
     output().result(answer, answer.path("token").asString());
   }
 
+  @Command(
+      name = "set-holder",
+      description = "Say who has a token that was made without --holder. It is final.")
+  void setHolder(
+      @Parameters(paramLabel = "NAME", description = "The token.") String name,
+      @Parameters(paramLabel = "WHO", description = "'USERNAME oidc:SUB', or a service's name.")
+          String holder) {
+    JsonNode answer =
+        client().post("/v1/tokens/" + escape(name) + "/holder", object("holder", holder));
+    output().result(answer, name + " is held by " + holder + ".");
+  }
+
   @Command(name = "revoke", description = "Make a token useless from now on.")
   void revoke(
       @Parameters(paramLabel = "NAME") String name,

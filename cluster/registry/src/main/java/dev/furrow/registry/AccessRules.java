@@ -92,16 +92,7 @@ final class AccessRules {
   /** Or whoever signs on could approve what they had registered with their token. */
   private static void requireHolder(Deliberation deliberation, Command.CreateToken command) {
     if (command.holder() instanceof String holder) {
-      if (!deliberation.since(Level.V0_5)) {
-        throw FurrowException.refused(Token.HOLDER_AWAITS_UPGRADE);
-      }
-      Deliberation.requireAtMost(LONGEST_HOLDER, holder, "a holder");
-      if (!holder.contains(Identity.PREFIX)) {
-        Names.require(holder);
-      } else if (!PERSON.matcher(holder).matches()) {
-        throw FurrowException.badInput(
-            "give a person as 'USERNAME oidc:SUB', as `furrow tokens whoami` shows it to them");
-      }
+      requireValidHolder(deliberation, holder);
     } else if (deliberation.since(Level.V0_5)
         && deliberation.catalog.signOn() != null
         && (command.roles().contains(Role.MODEL_OWNER)
@@ -109,6 +100,42 @@ final class AccessRules {
       throw FurrowException.badInput(
           "with single sign-on, a token that can register or approve models needs a holder, so that nobody approves their own version; give --holder 'USERNAME oidc:SUB', as `furrow tokens whoami` shows it to that person, or a service's name");
     }
+  }
+
+  private static void requireValidHolder(Deliberation deliberation, String holder) {
+    if (!deliberation.since(Level.V0_5)) {
+      throw FurrowException.refused(Token.HOLDER_AWAITS_UPGRADE);
+    }
+    Deliberation.requireAtMost(LONGEST_HOLDER, holder, "a holder");
+    if (!holder.contains(Identity.PREFIX)) {
+      Names.require(holder);
+    } else if (!PERSON.matcher(holder).matches()) {
+      throw FurrowException.badInput(
+          "give a person as 'USERNAME oidc:SUB', as `furrow tokens whoami` shows it to them");
+    }
+  }
+
+  /** A revoked token can get one too, since it stays the author of its versions. */
+  static Result setHolder(Deliberation deliberation, Command.SetHolder command) {
+    deliberation.actor.require(Role.ADMINISTRATOR);
+    Token token = named(deliberation, command.token());
+    requireValidHolder(deliberation, command.holder());
+    if (token.holder() == null) {
+      deliberation.change(new Change.PutToken(token.heldBy(command.holder())));
+      deliberation.audit("set_holder", token.name(), command.holder(), null);
+    } else if (!token.holder().equals(command.holder())) {
+      throw FurrowException.refused(
+          "%s is held by %s, which never changes; create another token"
+              .formatted(token.name(), token.holder()));
+    }
+    return deliberation.done();
+  }
+
+  private static Token named(Deliberation deliberation, String name) {
+    if (deliberation.catalog.findToken(name) instanceof Token token) {
+      return token;
+    }
+    throw FurrowException.notFound("there is no token %.140s".formatted(name));
   }
 
   private static long expiry(Deliberation deliberation, @Nullable Duration life) {
@@ -154,10 +181,7 @@ final class AccessRules {
 
   static Result revoke(Deliberation deliberation, Command.RevokeToken command) {
     deliberation.actor.require(Role.ADMINISTRATOR);
-    Token token = deliberation.catalog.findToken(command.name());
-    if (token == null) {
-      throw FurrowException.notFound("there is no token %.140s".formatted(command.name()));
-    }
+    Token token = named(deliberation, command.name());
     if (!token.active()) {
       return new Result.Done(token.revokedAt());
     }

@@ -773,5 +773,7 @@ public sealed interface Command {
     }
   }
 
+  record SetHolder(String token, String holder) implements Command {}
+
   record RevokeToken(String name, @Nullable String reason) implements Command {}
 }

@@ -23,6 +23,7 @@ import dev.furrow.core.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -181,15 +182,32 @@ final class GateRules {
               .formatted(actor.team(), check.by(), check.name()));
     }
     // An administrator could drop a plain check from the gate anyway; a named team's is a review.
+    if (check.by() == null && actor.administrator()) {
+      return null;
+    }
     boolean author =
         deliberation.since(Level.V0_2_LATE)
             ? new GateHistory(model)
                 .hasAuthor(version.version(), name -> isActor(deliberation, name))
             : actor.name().equals(version.author());
-    if (author && (check.by() != null || !actor.administrator())) {
+    if (author) {
       return actor.forbidden(
           "registered this version or one just like it, and %s must come from someone other than its author"
               .formatted(check.name()));
+    }
+    return deliberation.since(Level.V0_5) ? doubtOfAuthor(deliberation, model, version) : null;
+  }
+
+  private static @Nullable FurrowException doubtOfAuthor(
+      Deliberation deliberation, Model model, ModelVersion version) {
+    Actor actor = deliberation.actor;
+    for (int twin : new TreeSet<>(new GateHistory(model).twinsOf(version.version()))) {
+      if (Holders.findUntied(deliberation.catalog, model.version(twin).author(), actor.name())
+          instanceof String token) {
+        return actor.forbidden(
+            "may be this version's author, since the token %s has no holder; an administrator must first run `furrow tokens set-holder %<s WHO`"
+                .formatted(token));
+      }
     }
     return null;
   }

@@ -134,6 +134,7 @@ final class Rules {
       case Command.KeepBaseline keep -> MonitorRules.keep(deliberation, keep.baseline());
       case Command.RecordMonitorRun run -> MonitorRules.record(deliberation, run);
       case Command.CreateToken create -> AccessRules.create(deliberation, create);
+      case Command.SetHolder set -> AccessRules.setHolder(deliberation, set);
       case Command.RevokeToken revoke -> AccessRules.revoke(deliberation, revoke);
       case Command.Recall recall ->
           throw recall.refusal() == null

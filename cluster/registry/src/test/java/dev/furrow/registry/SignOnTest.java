@@ -175,6 +175,41 @@ class SignOnTest {
         ErrorCode.FORBIDDEN, heldBy("ann oidc:4711", "laptop"), Harness.passing(1, "review"));
   }
 
+  @Test
+  void noPersonApprovesWhatATokenRegisteredUntilItHasAHolder() {
+    cluster.apply(gate("recorded: [review]"));
+    cluster.apply(OFF);
+    cluster.run(cluster.token("laptop", "cards", Role.MODEL_OWNER), REGISTER);
+    cluster.run(new Command.RevokeToken("laptop", null));
+    cluster.apply(OIDC);
+    Actor ann = signOn("ann", cluster.catalog());
+    Command approval = Harness.passing(1, "review");
+
+    assertThat(cluster.refused(ErrorCode.FORBIDDEN, ann, approval).message())
+        .contains("set-holder laptop");
+
+    cluster.refused(ErrorCode.FORBIDDEN, ann, new Command.SetHolder("laptop", "a_job"));
+    cluster.run(new Command.SetHolder("laptop", "ann oidc:4711"));
+    cluster.refused(ErrorCode.REFUSED, ADMIN, new Command.SetHolder("laptop", "a_job"));
+    assertThat(cluster.refused(ErrorCode.FORBIDDEN, ann, approval).message())
+        .contains("registered this version");
+    cluster.run(heldBy("bo oidc:12", "colleague"), approval);
+  }
+
+  @Test
+  void norDoesSuchATokenApproveWhatAPersonRegistered() {
+    cluster.apply(gate("recorded: [review]"));
+    cluster.apply(OFF);
+    Actor desk = cluster.token("desk", "cards", Role.APPROVER);
+    cluster.apply(OIDC);
+    cluster.run(signOn("ann", cluster.catalog()), REGISTER);
+
+    cluster.refused(ErrorCode.FORBIDDEN, desk, Harness.passing(1, "review"));
+
+    cluster.run(new Command.SetHolder("desk", "review_job"));
+    cluster.run(desk, Harness.passing(1, "review"));
+  }
+
   private static Command creating(String token, String holder) {
     return new Command.CreateToken(
         token, "cards", List.of(Role.MODEL_OWNER, Role.APPROVER), token, null, holder);

@@ -368,6 +368,7 @@ class OpenApiTest {
     api.call(
         "POST /v1/tokens",
         Map.of("name", "spare", "team", "cards", "roles", List.of("reader"), "expires", "90d"));
+    api.call("POST /v1/tokens/spare/holder", Map.of("holder", "nightly_job"));
     api.call("POST /v1/tokens/spare/revoke", Map.of("reason", "lost"));
     getAll("/v1/tokens", "/v1/whoami", "/v1/audit?limit=50", "/v1/topology", "/health", "/ready");
     getAll("/metrics", "/openapi.json", "/", "/console/main.js", "/console/frame.css");

@@ -2,6 +2,7 @@ package dev.furrow.catalog.access;
 
 import dev.furrow.catalog.Catalog;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Who is behind actors' names, for rules that want two different people. */
 public final class Holders {
@@ -16,6 +17,17 @@ public final class Holders {
     return withoutIssuer(first).equals(withoutIssuer(second))
         || isUsernameOf(first, second)
         || isUsernameOf(second, first);
+  }
+
+  /** Of two names, a token that has no holder, if the other is a person who may well have it. */
+  public static @Nullable String findUntied(Catalog catalog, String name, String other) {
+    return isUntied(catalog, name, other) ? name : isUntied(catalog, other, name) ? other : null;
+  }
+
+  private static boolean isUntied(Catalog catalog, String name, String other) {
+    return catalog.findToken(name) instanceof Token token
+        && token.holder() == null
+        && holderOf(catalog, other).contains(Identity.PREFIX);
   }
 
   private static String holderOf(Catalog catalog, String name) {

@@ -63,6 +63,10 @@ public record Token(
     return active() && time < expiresAt;
   }
 
+  public Token heldBy(String who) {
+    return new Token(actor, hash, createdBy, createdAt, revokedAt, expiresAt, who);
+  }
+
   public Token revoked(long time) {
     return new Token(actor, hash, createdBy, createdAt, time, expiresAt, holder);
   }

@@ -50,6 +50,8 @@ public final class AccessRoutes implements RouteGroup {
       @Micros long expiresAt,
       @Nullable String holder) {}
 
+  private record Holder(@Nullable String holder) {}
+
   private final LocalNode self;
   private final Timeline timeline;
   private final Changes changes;
@@ -68,6 +70,7 @@ public final class AccessRoutes implements RouteGroup {
     routes.get("/v1/whoami", Access.ANY_TOKEN, Request::actor).skipsBarrier();
     routes.post("/v1/tokens", administrators, this::create);
     routes.get("/v1/tokens", administrators, _ -> list());
+    routes.post("/v1/tokens/{name}/holder", administrators, this::setHolder);
     routes.post(
         "/v1/tokens/{name}/revoke",
         administrators,
@@ -85,10 +88,8 @@ public final class AccessRoutes implements RouteGroup {
   private Issued create(Request request) {
     NewToken body = request.json(NewToken.class);
     String name = required(body.name(), "name");
-    // A leader of release 0.4.0 would make the token without it.
-    if (body.holder() != null
-        && !timeline.currentCatalog().cluster().level().isAtLeast(Level.V0_5)) {
-      throw FurrowException.refused(Token.HOLDER_AWAITS_UPGRADE);
+    if (body.holder() != null) {
+      requireHoldersKnown();
     }
     // A retry on any node must come to the same secret, or it would return one that was not kept.
     String attempt =
@@ -113,6 +114,20 @@ public final class AccessRoutes implements RouteGroup {
             body.holder()),
         Result.Done.class);
     return new Issued(name, secret);
+  }
+
+  private Result.Done setHolder(Request request) {
+    String holder = required(request.json(Holder.class).holder(), "holder");
+    requireHoldersKnown();
+    return changes.submit(
+        request, new Command.SetHolder(request.parameter("name"), holder), Result.Done.class);
+  }
+
+  /** A leader of release 0.4.0 would overlook one. */
+  private void requireHoldersKnown() {
+    if (!timeline.currentCatalog().cluster().level().isAtLeast(Level.V0_5)) {
+      throw FurrowException.refused(Token.HOLDER_AWAITS_UPGRADE);
+    }
   }
 
   private Map<String, List<Listed>> list() {
