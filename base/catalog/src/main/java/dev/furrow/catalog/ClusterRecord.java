@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param stampedFrom when release 0.3.0 took over from an early build of it, which had the same
  *     level but gave deletions no stamps. {@link Times#NEVER} in any other cluster.
  * @param lostNumbers absent until a restore or recovery
- * @param outages from one entry to the next, wherever they are far apart; from level 5 on
+ * @param outages from one entry to the next, wherever they are far apart, and an empty one for a
+ *     change of primary; from level 5 on
  * @param amendments absent until the calendars first change
  */
 public record ClusterRecord(

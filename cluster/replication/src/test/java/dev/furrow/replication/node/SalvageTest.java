@@ -171,6 +171,20 @@ class SalvageTest {
   }
 
   @Test
+  void soDoesAShardWhoseLastEpochBeganAfterRowsThatAreLost() throws IOException {
+    goOnAfterFlushingUnder(() -> cluster.makePrimary(0, "c"));
+
+    cluster.makePrimary(0, "b");
+    write("b");
+    write("b");
+    cluster.stop("a");
+    cluster.start("a");
+    for (String node : List.of("a", "b", "c")) {
+      assertThat(store(node, 0).position()).as(node).isEqualTo(2);
+    }
+  }
+
+  @Test
   @KnownBug(failsWith = "a is stopping")
   void soItDoesIfThatCatalogPublishedALoad() throws IOException {
     goOnAfterFlushingUnder(
