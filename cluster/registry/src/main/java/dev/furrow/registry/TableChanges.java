@@ -143,9 +143,12 @@ final class TableChanges {
     return table;
   }
 
-  /** Applying a change reads all of its entity's events, and must not wait for the archive. */
+  /**
+   * Applying a change reads all of its entity's events. From level 5 on, nodes fetch them first.
+   */
   private void requireHistoryAtHand(@Nullable Table before, Table table) {
     if (deliberation.catalog.archive() != null
+        && !deliberation.since(Level.V0_5)
         && table.kind() == Table.Kind.SOURCE
         && before != null
         && !before.hasFixedEntity()
@@ -153,7 +156,7 @@ final class TableChanges {
         && before.createdAt() < deliberation.time - 2 * Times.DAY) {
       plan.conflicts(
           table.name(),
-          "it can't gain fixed_entity, because a change feed needs all events on the nodes, and its old ones may be in the archive (declare the change feed under a new name)");
+          "it can't gain fixed_entity, because a change feed needs all events on the nodes, and its old ones may be in the archive (run `furrow upgrade finish` first)");
     }
   }
 

@@ -378,7 +378,7 @@ final class Node implements AutoCloseable {
     serve(new InferenceRoutes(timeline, workers, models, scoring, rehearsals::holderRefusals));
 
     WarmUp warmUp = own(new WarmUp(dataFolder, timeline, shards, models, evaluators));
-    addAdministration(rehearsals, warmUp);
+    addAdministration(rehearsals, warmUp, fetchFirst);
     return new RequestTraces(logs, rehearsals::saveCalls, warmUp::deleteScratch)::settle;
   }
 
@@ -435,8 +435,8 @@ final class Node implements AutoCloseable {
     return kafka;
   }
 
-  private void addAdministration(Rehearsals rehearsals, WarmUp warmUp) {
-    serve(new DefinitionRoutes(transport, timeline, calls, changes, largeBodies));
+  private void addAdministration(Rehearsals rehearsals, WarmUp warmUp, FetchFirst fetchFirst) {
+    serve(new DefinitionRoutes(transport, timeline, calls, changes, largeBodies, fetchFirst));
     serve(new ConsoleRoutes(timeline));
     serve(new OpenApi());
     serve(new AccessRoutes(self, timeline, changes, annex));

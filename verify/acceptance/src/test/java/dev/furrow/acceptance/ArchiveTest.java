@@ -78,6 +78,9 @@ class ArchiveTest {
         - {name: bureau, version: 1, team: cards, entity: borrower, time: at, feed: batch, max_lag: 60d, features: {grade: long}}
       """;
 
+  private static final String FEES =
+      "sources: [{name: fees, team: cards, entity: account, id: id, time: at, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z%s}]";
+
   private static final List<JsonNode> ANSWERS = new ArrayList<>();
   private static Owner owner;
   private static FurrowClient client;
@@ -93,6 +96,9 @@ class ArchiveTest {
     owner.apply(DEFINITIONS.formatted(""));
     writtenTo = now() - Times.DAY;
     write(true);
+    owner.apply(FEES.formatted(""));
+    client.write(
+        "fees", Body.json(IntStream.range(0, 500).mapToObj(id -> fee(id, writtenTo)).toList()));
     for (String features : List.of("lasting@v1:taps", "recent@v1:spent", "recent@v1:spent")) {
       owner.promote(
           "risk",
@@ -297,9 +303,25 @@ class ArchiveTest {
 
   @Test
   @Order(7)
-  void anOldSourceCannotBecomeAChangeFeed() {
-    assertThatThrownBy(() -> owner.apply(DEFINITIONS.formatted(", fixed_entity: true")))
-        .hasMessageContaining("may be in the archive");
+  void anOldSourceBecomesAChangeFeedOnlyOnceItsHistoryIsBack() {
+    String changeFeed = FEES.formatted(", fixed_entity: true");
+    S3.pause();
+    try {
+      assertThatThrownBy(() -> owner.apply(changeFeed))
+          .hasMessageContaining("still fetching from the archive");
+    } finally {
+      S3.resume();
+    }
+    await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> owner.apply(changeFeed));
+    S3.pause();
+    try {
+      client.write("fees", Body.json(List.of(fee(0, now() - Times.HOUR))));
+      assertThat(CLUSTER.cli().json("history", 0, "fees").path("rows"))
+          .as("the old row, its retraction and the new one")
+          .hasSize(3);
+    } finally {
+      S3.resume();
+    }
   }
 
   @Test
@@ -416,6 +438,10 @@ class ArchiveTest {
     Load load = client.begin(LoadRequest.load("bureau@v1", range));
     load.stage(Body.json(grades));
     load.publish();
+  }
+
+  private static Map<String, Object> fee(int id, long time) {
+    return Map.of("account", id, "id", id, "at", Times.format(time));
   }
 
   private static Map<String, Object> tap(int borrower, long time) {

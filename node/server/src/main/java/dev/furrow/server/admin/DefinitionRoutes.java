@@ -28,6 +28,7 @@ import dev.furrow.registry.Command;
 import dev.furrow.registry.Outcome;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
+import dev.furrow.server.archive.FetchFirst;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Changes;
 import dev.furrow.server.http.DefinitionFiles;
@@ -83,6 +84,7 @@ public final class DefinitionRoutes implements RouteGroup {
   private final Timeline timeline;
   private final Changes changes;
   private final LargeBodies largeBodies;
+  private final FetchFirst fetchFirst;
   private final DefinitionLease lease;
   private final ShardCall<Integer, Long> newestEvent;
 
@@ -91,7 +93,9 @@ public final class DefinitionRoutes implements RouteGroup {
       Timeline timeline,
       ShardCalls calls,
       Changes changes,
-      LargeBodies largeBodies) {
+      LargeBodies largeBodies,
+      FetchFirst fetchFirst) {
+    this.fetchFirst = fetchFirst;
     this.timeline = timeline;
     this.changes = changes;
     this.largeBodies = largeBodies;
@@ -135,6 +139,7 @@ public final class DefinitionRoutes implements RouteGroup {
       return changes.recall(request, asked, Result.Applied.class, refusal);
     }
 
+    fetchFirst.awaitNewChangeFeeds(catalog, plan.after());
     Map<Integer, Long> gainingFields = newestEvents(catalog, plan.after());
     Command command = new Command.Apply(asked.definitions(), asked.reason(), gainingFields);
     Result.Applied applied = changes.submit(request, command, Result.Applied.class);

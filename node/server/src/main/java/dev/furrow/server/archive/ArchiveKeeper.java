@@ -14,6 +14,7 @@ import dev.furrow.server.jobs.PeerFiles;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.ArchivedRuns;
 import dev.furrow.store.FileSet;
+import dev.furrow.store.LocalNeed;
 import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Removal;
 import dev.furrow.store.Rounds;
@@ -258,6 +259,19 @@ public final class ArchiveKeeper implements AutoCloseable {
         lacking += store.archived().lacking(table, needs.of(table, store.readableAt()));
       }
     }
+    if (lacking > 0) {
+      fetching.schedule.wake();
+    }
+    return lacking;
+  }
+
+  /** The same for all of one table. */
+  long prepareWhole(int tableId) {
+    pins.expectWhole(tableId);
+    long lacking =
+        stores().values().stream()
+            .mapToLong(store -> store.archived().lacking(tableId, LocalNeed.EVERYTHING))
+            .sum();
     if (lacking > 0) {
       fetching.schedule.wake();
     }

@@ -3,9 +3,11 @@ package dev.furrow.server.archive;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
+import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.server.node.Addresses;
@@ -14,10 +16,15 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
-/** Has every live node fetch what a version reads, before an alias moves to it. */
+/**
+ * Has every live node fetch what a version reads before an alias moves to it, and all of a source
+ * before it becomes a change feed.
+ */
 public final class FetchFirst {
   private static final MessageType PREPARE = new MessageType(105, MessageType.Lane.DATA);
+  private static final MessageType PREPARE_WHOLE = new MessageType(106, MessageType.Lane.DATA);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   /** A frozen node must not hold up a rollback for long. */
@@ -44,6 +51,32 @@ public final class FetchFirst {
                       .toArray();
                 },
                 Thread::startVirtualThread));
+    transport.on(
+        PREPARE_WHOLE,
+        (_, body) ->
+            CompletableFuture.supplyAsync(
+                () ->
+                    new Bytes.Writer()
+                        .int64(keeper.prepareWhole(new Bytes.Reader(body).count()))
+                        .toArray(),
+                Thread::startVirtualThread));
+  }
+
+  /** Applying a change reads all of its entity's events. Throws UNAVAILABLE if it takes long. */
+  public void awaitNewChangeFeeds(Catalog before, Catalog after) {
+    if (before.archive() == null || !before.cluster().level().isAtLeast(Level.V0_5)) {
+      return;
+    }
+    for (Table table : before.tables()) {
+      if (table.kind() == Table.Kind.SOURCE
+          && !table.hasFixedEntity()
+          && after.table(table.id()).hasFixedEntity()) {
+        byte[] body = new Bytes.Writer().varint(table.id()).toArray();
+        awaitFetched(
+            table.name() + ", with fixed_entity,",
+            () -> lackingOnNodes(PREPARE_WHOLE, body, CALL_TIMEOUT));
+      }
+    }
   }
 
   /**
@@ -58,12 +91,17 @@ public final class FetchFirst {
         || aliases.stream().anyMatch(alias -> isKeptReady(model, alias, version))) {
       return;
     }
+    awaitFetched(
+        model.name() + " version " + version, () -> lackingOnNodes(model, version, CALL_TIMEOUT));
+  }
+
+  private static void awaitFetched(String subject, LongSupplier lackingBytes) {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
-    for (long lacking; (lacking = lackingOnNodes(model, version, CALL_TIMEOUT)) > 0; ) {
+    for (long lacking; (lacking = lackingBytes.getAsLong()) > 0; ) {
       if (System.nanoTime() - deadline > 0) {
         throw FurrowException.unavailable(
-                "%s version %d reads history that the nodes are still fetching from the archive, with %,d MB to go; try again later, and see `furrow status`"
-                    .formatted(model.name(), version, Math.ceilDiv(lacking, 1_000_000)))
+                "%s reads history that the nodes are still fetching from the archive, with %,d MB to go; try again later, and see `furrow status`"
+                    .formatted(subject, Math.ceilDiv(lacking, 1_000_000)))
             .onEveryNode();
       }
       LockSupport.parkNanos(POLL.toNanos());
@@ -81,6 +119,10 @@ public final class FetchFirst {
   /** A node that does not answer fetches afterwards, and reads through its cache until then. */
   private long lackingOnNodes(Model model, int version, Duration timeout) {
     byte[] body = new Bytes.Writer().string(model.name()).varint(version).toArray();
+    return lackingOnNodes(PREPARE, body, timeout);
+  }
+
+  private long lackingOnNodes(MessageType question, byte[] body, Duration timeout) {
     Catalog catalog = timeline.catalog();
     return Futures.awaitAll(
             catalog.nodes().stream()
@@ -88,7 +130,7 @@ public final class FetchFirst {
                 .map(
                     node ->
                         transport
-                            .call(Addresses.of(node), PREPARE, body, timeout)
+                            .call(Addresses.of(node), question, body, timeout)
                             .thenApply(reply -> new Bytes.Reader(reply).int64())
                             .exceptionally(_ -> 0L))
                 .toList())

@@ -32,15 +32,19 @@ final class Pins {
   /** With the shards whose copies have fetched what the features read. */
   private final Cache<List<FeatureRef>, Set<Integer>> coming;
 
+  /** The ids of the sources that are about to become change feeds. */
+  private final Cache<Integer, Boolean> comingWhole;
+
   private @Nullable Derived derived;
 
   Pins(Supplier<Catalog> catalogs, LongSupplier time) {
-    coming =
+    Caffeine<Object, Object> awaited =
         Caffeine.newBuilder()
             .ticker(() -> TimeUnit.MICROSECONDS.toNanos(time.getAsLong()))
             .expireAfterWrite(AWAITS_A_MOVE)
-            .maximumSize(256)
-            .build();
+            .maximumSize(256);
+    coming = awaited.build();
+    comingWhole = awaited.build();
     this.catalogs = catalogs;
     this.time = time;
   }
@@ -63,10 +67,16 @@ final class Pins {
     announced.forEach(prepared -> prepared.add(shard));
   }
 
+  void expectWhole(int tableId) {
+    comingWhole.put(tableId, true);
+  }
+
   IntFunction<LocalNeed> of(ShardStore store) {
     return tableId -> {
       long now = store.readableAt();
-      return current().of(tableId, now);
+      return comingWhole.getIfPresent(tableId) != null
+          ? LocalNeed.EVERYTHING
+          : current().of(tableId, now);
     };
   }
 
