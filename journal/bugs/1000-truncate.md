@@ -10,4 +10,4 @@
 
 **Tests.** `DatabaseModelTest` with two connectors, and `TopicMishapsTest.aTruncationMarksEveryRowEvenIfDatedAhead`, in which an `optional` key had the record skipped.
 
-**Limit.** Without that connector the topic is the same whether or not the table was truncated, so no reader can tell.
+**Limit.** Without that connector the topic is the same whether or not the table was truncated, so no reader can tell. A compacted topic refuses that connector's record, which has no key, and so is the same in both histories too.

@@ -1,13 +1,19 @@
-# A row whose entity is set to null counts for good
+# A row whose entity is set to null counted for good
 
 **Who found it.** A tester (a model).
 
-**How it showed.** Under `skip_without_key` and `fixed_entity`, `UPDATE ... SET merchant = NULL` is skipped, and with `whole_deletions` so is the row's deletion. The sum was a plain 9,100 for 100.
+**How it showed.** Under `skip_without_key` and `fixed_entity`, `UPDATE ... SET merchant = NULL` was skipped, and with `whole_deletions` so was the row's deletion. The sum was a plain 9,100 for 100.
 
-**Cause.** A flattened update to null is the same record as an insertion with null. Only the key's earlier record tells them apart, and that is noted in the shard of an entity which the update does not name.
+**Cause.** A flattened update to null is the same record as an insertion with null. Only the row's earlier record tells them apart, and that is in the shard of an entity which the update does not name.
 
-**Fix.** **Open.** The guide now says that `fixed_entity` rules such an update out, as it does a move to another entity. Without `skip_without_key` the record is a reject, and marks. A fix needs an index from a record's key to its entity, across shards, and would mend a false `fixed_entity` too.
+**Fix.** Every shard gets such a record, as an unlinking. In a table with both lines, `RowOwners` notes which entity has each id, or in a view each record key, and turns the unlinking into that row's deletion.
+Where the id matches and the key does not, or a view lacks `keyed_by_row`, it may be another row, so the value is marked. Both children of a split keep all notes, and a purge takes an erased entity's.
 
-**Failed attempts.** Two were ruled out by reasoning, and the index was not built. Rejecting every keyless change marks a whole table whose rows rightly have no key. Refusing the two lines together leaves such a table no definition.
+**Not chosen.** Rejecting every keyless change marks a whole table whose rows rightly have no key. Storing the unlinkings would cost each read a look-up for every row, and each shard a copy of all of them.
 
-**Tests.** `TopicMishapsTest.aRowWhoseEntityIsSetToNullStopsCounting`, which is expected to fail.
+**Left.** An unlinking finds only what its shard has noted. It misses a row that was stored before 0.5.0 or before the table had both lines, or posted before the shard's first record or load.
+It misses one that is stored later, by a replay or from another partition. A view's loaded rows have no key, and a source's keep the last word, as against any deletion. A keyless record whose id or time is bad is only skipped.
+
+**Cost.** Such a table stores a note for each row, which no retention frees. A keyless record is a look-up in every shard, and ends the trust in `partitioner: furrow`.
+
+**Tests.** `TopicMishapsTest.aRowWhoseEntityIsSetToNullStopsCounting`, `UnlinkedEventsTest`, and `UnlinkedRowsTest`, whose last two cases are known bugs.

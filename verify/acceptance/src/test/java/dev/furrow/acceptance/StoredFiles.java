@@ -15,10 +15,10 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
 /** Searches a cluster's data and logs, and the folder {@code archive} beside them. */
-final class StoredFiles {
+public final class StoredFiles {
   private StoredFiles() {}
 
-  static List<String> withAny(List<String> spellings, TestCluster cluster) {
+  public static List<String> withAny(List<String> spellings, TestCluster cluster) {
     return Stream.of(cluster.nodes().dir(), cluster.dir().resolve("archive"))
         .flatMap(folder -> filesIn(folder.toFile()))
         .filter(file -> spellings.stream().anyMatch(contentOf(file)::contains))

@@ -344,6 +344,11 @@ public record Table(
     return kafka() instanceof KafkaSettings kafka && kafka.hasRanges();
   }
 
+  /** Whether a change may set a row's entity to null, and not be rejected. */
+  public boolean mayUnlinkRows() {
+    return hasFixedEntity() && kafka() instanceof KafkaSettings kafka && kafka.skipWithoutKey();
+  }
+
   public boolean hadRangesAt(long asOf) {
     return formerRulesAt(asOf) instanceof LagRules former ? former.ranged() : hasRanges();
   }

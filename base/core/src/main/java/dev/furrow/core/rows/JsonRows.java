@@ -3,6 +3,7 @@ package dev.furrow.core.rows;
 import dev.furrow.core.FlatJson;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -26,6 +27,7 @@ import tools.jackson.databind.JsonNode;
 /** Reads rows from JSON, token by token and with no object per value. Not thread-safe. */
 public final class JsonRows {
   private static final int MAX_UNDECLARED = 32;
+  private static final int MAX_UNDECLARED_IN_ROW = 1_000;
   private static final int MAX_SHOWN_NAME = 100;
   private static final String GIVEN_TWICE = "is given twice";
 
@@ -46,6 +48,8 @@ public final class JsonRows {
   private final PropertyNameMatcher matcher;
   private final FlatJson flat;
   private final Set<String> undeclared = new LinkedHashSet<>();
+
+  private final List<String> undeclaredInRow = new ArrayList<>();
 
   /** Per cell, the last row that gave it a value. */
   private final long[] givenIn;
@@ -150,6 +154,7 @@ public final class JsonRows {
   private Row readFlat() {
     reader.begin();
     namedByRow.clear();
+    undeclaredInRow.clear();
     for (int member = 0; member < flat.size(); member++) {
       if (flat.index(member) < 0) {
         noteUndeclared(flat.name(member));
@@ -191,6 +196,11 @@ public final class JsonRows {
     return namedByRow;
   }
 
+  /** The names that were ignored in the last object. It changes with the next. */
+  public List<String> undeclaredInRow() {
+    return undeclaredInRow;
+  }
+
   private void noteNamed(int cell) {
     if (fieldOfCell[cell] >= 0) {
       namedByRow.set(fieldOfCell[cell]);
@@ -214,6 +224,7 @@ public final class JsonRows {
     defaults.run();
     rowsBegun++;
     namedByRow.clear();
+    undeclaredInRow.clear();
     while (true) {
       int index = nextName(parser);
       if (index >= 0) {
@@ -322,6 +333,9 @@ public final class JsonRows {
   }
 
   private void noteUndeclared(String name) {
+    if (undeclaredInRow.size() < MAX_UNDECLARED_IN_ROW) {
+      undeclaredInRow.add(name);
+    }
 
     if (undeclared.size() < MAX_UNDECLARED) {
       undeclared.add(shortened(name));

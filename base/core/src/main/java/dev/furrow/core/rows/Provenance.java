@@ -45,7 +45,9 @@ public record Provenance(
     /** Takes a change feed's row away at one time only. */
     RETRACTION,
     /** Replaces or retracts a plain source's event of the same time and id. */
-    EVENT
+    EVENT,
+    /** See {@link Unlinkings}. */
+    UNLINKING
   }
 
   /** What {@link #writtenAt} is worth. Their order is stored. */

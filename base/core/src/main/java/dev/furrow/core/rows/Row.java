@@ -93,6 +93,12 @@ public final class Row {
     return this;
   }
 
+  public Row idOf(Row other) {
+    return other.textId.length == 0
+        ? id(other.numericId)
+        : id(new String(other.textId.bytes, other.textId.offset, other.textId.length, UTF_8));
+  }
+
   void canonicalizeId() {
     textId.length = EntityKey.canonicalLength(textId.bytes, textId.offset, textId.length);
     numericId = 0;

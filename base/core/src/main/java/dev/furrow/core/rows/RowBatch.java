@@ -267,7 +267,7 @@ public final class RowBatch {
   public RowBatch within(HashRange wanted) {
     Builder some = new Builder(types);
     for (int row = 0; row < size; row++) {
-      if (wanted.contains(hashes[row])) {
+      if (wanted.contains(hashes[row]) || Unlinkings.isOne(this, row)) {
         some.add(this, row);
       }
     }

@@ -30,6 +30,10 @@ public final class RowId implements Comparable<RowId> {
         : new RowId(0, rows.spellId(row));
   }
 
+  public String asText() {
+    return text == null ? Long.toString(number) : new String(text, UTF_8);
+  }
+
   /** Whether one of the rows in {@code [from, to)}, which share a time, has this id. */
   public boolean isAmong(Columns rows, int from, int to) {
     for (int low = from, high = to; low < high; ) {

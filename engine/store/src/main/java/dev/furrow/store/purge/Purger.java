@@ -1,6 +1,7 @@
 package dev.furrow.store.purge;
 
 import dev.furrow.core.Cutoff;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.store.ArchivedRuns;
@@ -40,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +113,11 @@ public final class Purger {
       if (owner >= 0 && order.removal().of(owner) instanceof Removal.Rule rule) {
         remove(
             table,
-            new Sieve(rule, order.instant(), table.dictionaries(), health),
+            new Sieve(
+                Companion.of(table.id()) == Companion.OWNERS ? byId(rule) : rule,
+                order.instant(),
+                table.dictionaries(),
+                health),
             order.needs(),
             order.custodian());
       }
@@ -123,6 +129,14 @@ public final class Purger {
     jobs.run(
         () ->
             segments.mark(new PurgeMark(order.instant(), order.instant(), horizons, firstChanges)));
+  }
+
+  /** For notes that have their entity as their id. */
+  private static Removal.Rule byId(Removal.Rule rule) {
+    return _ ->
+        note ->
+            rule.of(EntityKey.of(note.id().toString())) instanceof Predicate<Removal.Row> goes
+                && goes.test(note);
   }
 
   private Map<Integer, Long> firstChanges(PurgeMark mark) {

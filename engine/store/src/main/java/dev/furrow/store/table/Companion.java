@@ -22,7 +22,12 @@ public enum Companion {
   /** The times at which nobody can tell which of a row's records has the last word. */
   DOUBTED,
   /** The times of a change feed's events that a batch has at another time. */
-  OUTDATED;
+  OUTDATED,
+  /**
+   * Which entity has each row. A note is filed under a hash of its event's id, or in a view of its
+   * record's key, and has the entity as its id.
+   */
+  OWNERS;
 
   private static final Companion[] ALL = values();
 

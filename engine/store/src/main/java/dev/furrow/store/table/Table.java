@@ -81,9 +81,11 @@ public final class Table {
     hasOnlyLoads = id >= 0;
   }
 
-  /** Watermarks and rejects are about a whole shard. */
+  /** Watermarks, rejects and owners are about a whole shard. */
   private static boolean isByEntity(int id) {
-    return Companion.of(id) != null || (id >= 0 && id != TableSchema.REJECTS_ID);
+    return Companion.of(id) instanceof Companion kind
+        ? kind != Companion.OWNERS
+        : (id >= 0 && id != TableSchema.REJECTS_ID);
   }
 
   /** Its parts may also have rows of other entities, which are left from a split. */
@@ -104,13 +106,14 @@ public final class Table {
   /**
    * A copy that has dropped an abandoned load notes none of its rows as moved. One that missed a
    * purge notes other rows as expired. One that has yet to trim its sibling's doubts ends more of
-   * its own.
+   * its own. One that split later has more of its sibling's owners.
    */
   public boolean mayDiffer() {
     return Companion.of(id) == Companion.MOVED
         || Companion.of(id) == Companion.OUTDATED
         || Companion.of(id) == Companion.EXPIRED
-        || Companion.of(id) == Companion.DOUBTED;
+        || Companion.of(id) == Companion.DOUBTED
+        || Companion.of(id) == Companion.OWNERS;
   }
 
   /** That of the table on whose rows it keeps notes, or else its own. */

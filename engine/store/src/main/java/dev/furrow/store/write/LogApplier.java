@@ -179,6 +179,18 @@ public final class LogApplier {
     if (!moveLanes(write, acceptedAt)) {
       return false;
     }
+    if (!RowOwners.areNoted(table, write.rows())) {
+      storeRows(table, load, write, acceptedAt);
+      return true;
+    }
+    RowOwners owners = new RowOwners(table, health, write, acceptedAt);
+    storeRows(table, load, owners.resolve(), acceptedAt);
+    owners.appendTo(tables, appender);
+    return true;
+  }
+
+  private void storeRows(Table table, @Nullable LoadState load, ShardWrite write, long acceptedAt) {
+    ShardWrite.Replay replay = write.replay();
     if (load != null && load.abandoned()) {
       // A copy that applied this sooner did not know, and its dictionaries must stay the same.
       appender.learnTexts(table, write.rows());
@@ -196,7 +208,6 @@ public final class LogApplier {
       Table marks = tables.getOrCreate(TableSchema.REJECT_MARKS_ID);
       appender.append(marks, LoadState.STREAMED, write.rejectMarks(), acceptedAt);
     }
-    return true;
   }
 
   /** Applies all of a write's marks, its riders' too, or none. */

@@ -15,6 +15,7 @@ import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.core.rows.Unlinkings;
 import dev.furrow.core.rows.WriteId;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
@@ -127,8 +128,15 @@ final class Stager {
     long halfOfWhatIsLeft = (deadline.time() - timeline.now()) / 2;
     long heldUntil =
         System.nanoTime() + 1_000 * Math.min(Times.of(MOST_HELD_BACK), halfOfWhatIsLeft);
+    // Only a change feed's rows have provenances, and only from level 5 on.
+    boolean mayUnlink = timeline.catalog().table(load.tableId()).mayUnlinkRows();
     Function<RowBatch, ShardWrite> staged =
-        rows -> ShardWrite.staged(load.tableId(), load.id(), rows).withId(id);
+        rows ->
+            ShardWrite.staged(
+                    load.tableId(),
+                    load.id(),
+                    mayUnlink && rows.hasProvenances() ? Unlinkings.announcedWith(rows) : rows)
+                .withId(id);
     long cells = byShard.stream().mapToLong(Stager::cellsOf).sum();
     if (cells > SMALL_CHUNK_CELLS) {
       return ShardWrites.start(

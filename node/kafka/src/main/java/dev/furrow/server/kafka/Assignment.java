@@ -114,6 +114,11 @@ record Assignment(
         : partitions.stream().map(partition -> new Job(name, partition)).toList();
   }
 
+  /** Whether its shards get {@link dev.furrow.core.rows.Unlinkings}. */
+  boolean sendsUnlinkings() {
+    return table.mayUnlinkRows() && level.isAtLeast(Level.V0_5);
+  }
+
   TopicPartition topicPartition(int partition) {
     return new TopicPartition(kafka.topic(), partition);
   }

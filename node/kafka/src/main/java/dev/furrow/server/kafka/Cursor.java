@@ -10,6 +10,7 @@ import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.Unlinkings;
 import dev.furrow.server.ingest.Heartbeat;
 import dev.furrow.server.kafka.Provenances.Form;
 import dev.furrow.server.node.Watermarks;
@@ -260,6 +261,9 @@ final class Cursor implements AutoCloseable {
           record.value() == null ? Form.TOMBSTONE : Form.of(row, context.decoder().saidDeleted());
       Provenances.give(context.decoder(), row, source, LogSampler.timeOf(record), form, now);
     }
+    if (!feed.isWithinRound() && context.assignment().sendsUnlinkings()) {
+      feed.add(Unlinkings.announcement(context.assignment().table().schema().fields().size()));
+    }
     feed.add(row);
     if (feed.holdsLargeWrite()) {
       endRound();
@@ -326,6 +330,9 @@ final class Cursor implements AutoCloseable {
       Row row = context.decoder().row(value, now);
       deletedKeys[record.partition()] = context.decoder().saidDeleted() ? record.key() : null;
       if (context.decoder().isSkipped()) {
+        if (context.assignment().sendsUnlinkings()) {
+          unlink(record, now);
+        }
         // It still shows how far its producer has got.
         if (row.eventTime() != Times.NEVER) {
           clocks.event(record.partition(), row.eventTime(), record.timestamp(), now);
@@ -348,6 +355,27 @@ final class Cursor implements AutoCloseable {
       rejectedKeys[record.partition()] = isDeletion ? record.key() : null;
       bad.add(record, e.getMessage(), now);
       return null;
+    }
+  }
+
+  /** Any shard may have the row of a change whose entity is null. */
+  private void unlink(ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
+    Provenance source =
+        Provenances.of(record, topic.identity(), place.watermark(record.partition()), now)
+            .inTurn(true);
+    Row unlinking =
+        context.decoder().unlinking(record.value(), source, LogSampler.timeOf(record), now);
+    if (unlinking == null) {
+      return;
+    }
+    if (context.assignment().isRanged()) {
+      context.destination().noteStray();
+      return;
+    }
+    for (ShardFeed feed : feeds) {
+      if (feed.lacks(record.partition(), record.offset())) {
+        feed.add(unlinking);
+      }
     }
   }
 

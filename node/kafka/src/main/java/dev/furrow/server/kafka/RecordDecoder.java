@@ -13,11 +13,13 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RollCall;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.core.rows.Unlinkings;
 import dev.furrow.server.ingest.Heartbeat;
 import dev.furrow.timeline.Timeline;
 import java.nio.ByteBuffer;
@@ -255,6 +257,28 @@ final class RecordDecoder implements AutoCloseable {
     return last.reader().lacksKey();
   }
 
+  /** What every shard gets for a record that {@link #isSkipped}; null if it names no row. */
+  @Nullable Row unlinking(ByteBuffer value, Provenance source, long timestamp, long readAt) {
+    Row row;
+    try {
+      row = identity.read(value);
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.BAD_INPUT) {
+        throw e;
+      }
+      return null;
+    }
+    Provenance record =
+        Provenances.judge(
+            assignment, source, timestamp, row.eventTime(), Provenances.Form.DELETION, readAt);
+    TableSchema schema = assignment.table().schema();
+    Row unlinking = Unlinkings.of(record, schema.fields().size());
+    if (assignment.table().kind() == Table.Kind.SOURCE) {
+      return unlinking.idOf(row);
+    }
+    return record.role().mayNameRow() && record.key() != Provenance.NO_KEY ? unlinking : null;
+  }
+
   private boolean marksDeletion(ByteBuffer value) {
     try {
       var _ = flags.read(value);
@@ -339,6 +363,10 @@ final class RecordDecoder implements AutoCloseable {
       }
       RowChecks.requireNotFuture(schema, eventTime, confirmed);
     }
+  }
+
+  List<String> undeclaredInRow() {
+    return whole.undeclaredInRow();
   }
 
   Set<String> undeclared() {

@@ -7,6 +7,7 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,11 @@ final class RecordFormat {
       // Reading the same bytes again can't help.
       throw FurrowException.badInput("the record can't be read as JSON: " + e);
     }
+  }
+
+  /** Those of the last record, if it was JSON. */
+  List<String> undeclaredInRow() {
+    return json.undeclaredInRow();
   }
 
   Set<String> undeclared() {

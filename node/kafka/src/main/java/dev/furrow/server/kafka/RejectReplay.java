@@ -8,8 +8,13 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
 import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.Unlinkings;
+import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.ingest.NamedFields;
+import dev.furrow.server.node.Rerouting;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.timeline.Timeline;
 import java.nio.ByteBuffer;
@@ -75,19 +80,28 @@ final class RejectReplay {
             (named, withUndeclared) ->
                 NamedFields.report(
                     timeline, table.id(), LoadState.STREAMED, named, withUndeclared));
+    if (decoder.assignment().sendsUnlinkings()) {
+      sendToAll(table, Unlinkings.announcedWith(RowBatch.builder(table.schema()).build()));
+    }
     Map<Fate, Long> counts = new EnumMap<>(Fate.class);
     for (List<Reject> page = rejectPages.nextPage();
         !page.isEmpty();
         page = rejectPages.nextPage()) {
       ReplayPage valid = new ReplayPage(timeline, shards, lookup, table, onConflict);
+      RowBatch.Builder unlinkings = RowBatch.builder(table.schema());
       Map<Reject, Fate> fates = new TreeMap<>(Reject.AS_FILED);
 
       page.stream()
           .filter(reject -> reject.firstFiledAt() <= askedAt)
           .filter(reject -> !ErasedRejects.has(reject, table.id(), timeline.catalog()))
-          .forEach(reject -> fates.put(reject, decode(table, decoder, reject, valid, fields)));
+          .forEach(
+              reject ->
+                  fates.put(reject, decode(table, decoder, reject, valid, fields, unlinkings)));
       fields.settle();
       valid.store().forEach(reject -> fates.put(reject, Fate.STORED));
+      if (unlinkings.size() > 0) {
+        sendToAll(table, unlinkings.build());
+      }
       List<Reject> stored =
           page.stream().filter(reject -> fates.get(reject) == Fate.STORED).toList();
       marks.write(
@@ -105,6 +119,18 @@ final class RejectReplay {
         counts.getOrDefault(Fate.CONFLICTING, 0L));
   }
 
+  private void sendToAll(Table table, RowBatch unlinkings) {
+    ShardWrite write = ShardWrite.streamed(table.id(), unlinkings, List.of());
+    List<Receipt> receipts =
+        Rerouting.call(
+            timeline,
+            map ->
+                Futures.awaitAll(map.ids().stream().map(id -> shards.write(id, write)).toList()));
+    if (!receipts.stream().allMatch(Receipt::applied)) {
+      throw FurrowException.unavailable("a shard did not store its part; replay again");
+    }
+  }
+
   /** Its entity may not have been readable before. A shard goes only by the row's date. */
   private boolean isErasedAhead(Table table, Reject reject, Row row) {
     if (timeline.catalog().erased(table.id()).findLast(row.entityKey()) instanceof Erasure erasure
@@ -118,13 +144,24 @@ final class RejectReplay {
 
   /** Gives the reject's fate unless {@code valid} goes on to store it. */
   private Fate decode(
-      Table table, RecordDecoder decoder, Reject reject, ReplayPage valid, FieldWatch fields) {
+      Table table,
+      RecordDecoder decoder,
+      Reject reject,
+      ReplayPage valid,
+      FieldWatch fields,
+      RowBatch.Builder unlinkings) {
     ByteBuffer value = ByteBuffer.wrap(reject.value());
     if (decoder.isHeartbeat(value) || !reject.isWhole()) {
       return Fate.UNREADABLE;
     }
     try {
       Row row = decoder.row(value, timeline.now());
+      if (decoder.isSkipped()
+          && decoder.assignment().sendsUnlinkings()
+          && decoder.unlinking(value, reject.provenance(), reject.time(), reject.firstFiledAt())
+              instanceof Row unlinking) {
+        unlinkings.add(unlinking);
+      }
       if (decoder.isSkipped() || isErasedAhead(table, reject, row)) {
         return Fate.STORED; // There is nothing of it to store.
       }

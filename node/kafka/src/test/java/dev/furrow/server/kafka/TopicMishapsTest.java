@@ -295,14 +295,13 @@ class TopicMishapsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the former entity's sum")
   void aRowWhoseEntityIsSetToNullStopsCounting() {
     defineSource("fixed_entity: true,", "skip_without_key: true,");
     String row = row(1, DAY_AGO, 9000);
     topic.send("row", row, node.now());
     topic.send("row", row.replace("\"borrower\":1", "\"borrower\":null"), node.now());
     catchUp();
-    assertThat(amount(1, node.now())).as("the former entity's sum").isIn("0", "marked");
+    assertThat(amount(1, node.now())).as("the former entity's sum").isEqualTo("0");
   }
 
   @Test
@@ -349,11 +348,36 @@ class TopicMishapsTest {
     assertThat(node.hasSeenMisKeying()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"amuont, marked", "AMOUNT_, marked", "amounts, 0", "amount2, 0", "account, 0"})
+  void aFieldThatIsMisspeltAfterUseIsMarked(String name, String expected) {
+    defineSource("optional: [amount],");
+    send(2, DAY_AGO, 1);
+    topic.send("1", row(1, DAY_AGO, 9000).replace("amount", name), node.now());
+    topic.send("3", row(3, DAY_AGO, 0).replace(",\"amount\":0", ""), node.now());
+    catchUp();
+    assertThat(LongStream.of(1, 2, 3).mapToObj(borrower -> amount(borrower, node.now())))
+        .containsExactly(expected, "1", "0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"amuont", "ammount", "Amount"})
+  void misspeltRowsStayMarkedOnceTheirProducerIsMended(String name) {
+    assertMarkedOnceMended(name);
+    defineSource("optional: [amount],", "renamed: {%s: amount},".formatted(name));
+    assertThat(node.replay().remaining()).isZero();
+    assertThat(amount(1, node.now())).isEqualTo("9000");
+  }
+
   @Test
   @KnownBug(failsWith = "sum of misspelt rows")
-  void misspeltRowsStayMarkedOnceTheirProducerIsMended() {
+  void soDoThoseWithQuiteAnotherName() {
+    assertMarkedOnceMended("amt");
+  }
+
+  private void assertMarkedOnceMended(String name) {
     defineSource("optional: [amount],");
-    topic.send("1", row(1, DAY_AGO, 9000).replace("amount", "amuont"), node.now());
+    topic.send("1", row(1, DAY_AGO, 9000).replace("amount", name), node.now());
     catchUp();
     node.pass(Times.SECOND);
     send(2, DAY_AGO, 1);
@@ -361,13 +385,14 @@ class TopicMishapsTest {
     assertThat(amount(1, node.now())).as("sum of misspelt rows").isEqualTo("marked");
   }
 
-  @Test
-  void anOptionalFieldThatNoRecordNamesIsNoPlainZero() {
+  @ParameterizedTest
+  @ValueSource(strings = {"amuont", "amt"})
+  void anOptionalFieldThatNoRecordNamesIsNoPlainZero(String name) {
     defineSource("optional: [amount],");
     topic.send("2", row(2, DAY_AGO, 0).replace(",\"amount\":0", ""), node.now());
     catchUp();
     assertThat(amount(2, node.now())).as("only left out").isEqualTo("0");
-    topic.send("1", row(1, DAY_AGO, 9000).replace("amount", "amuont"), node.now());
+    topic.send("1", row(1, DAY_AGO, 9000).replace("amount", name), node.now());
     catchUp();
     assertThat(amount(1, node.now())).as("sum of a misspelt field").isEqualTo("marked");
     long misspelt = node.now();

@@ -1,0 +1,159 @@
+package dev.furrow.server.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.core.Level;
+import dev.furrow.core.Times;
+import dev.furrow.features.Values;
+import dev.furrow.testing.KnownBug;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A change feed under {@code skip_without_key}, whose updates set entities to null. */
+class UnlinkedRowsTest {
+  private static final int NULL = 0;
+  private static final long DAY_AGO = OneShardNode.START - Times.DAY;
+  private static final String TABLE =
+      "team: t, entity: borrower, time: at, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z, fixed_entity: %s, kafka: {%s brokers: \"localhost:1\", topic: changes}";
+  private static final String SKIP = "skip_without_key: true,";
+
+  private final ModelTopic topic = new ModelTopic();
+  private OneShardNode node;
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    node = new OneShardNode(folder, topic, new Random(1), Level.NEWEST);
+  }
+
+  @AfterEach
+  void close() {
+    node.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void eachSumIsTheDatabases(int seed) {
+    defineSource(true, SKIP);
+    Random random = new Random(seed);
+    int[] owners = new int[6];
+    int[] amounts = new int[owners.length];
+    for (int step = 1; step <= 300; step++) {
+      int id = random.nextInt(owners.length);
+      owners[id] = owners[id] == NULL ? random.nextInt(3) : owners[id] * random.nextInt(2);
+      amounts[id] = step;
+      send("row" + id, id, owners[id], random.nextInt(3), step);
+      if (random.nextInt(seed * seed) == 0) {
+        for (int borrower : List.of(1, 2)) {
+          int sum =
+              IntStream.range(0, owners.length)
+                  .filter(row -> owners[row] == borrower)
+                  .map(row -> amounts[row])
+                  .sum();
+          assertThat(amount(borrower)).as("step %d", step).isEqualTo("" + sum);
+        }
+      }
+      if (step % 100 == 0) {
+        node.flush();
+        node.restartReader();
+      }
+    }
+  }
+
+  @Test
+  void anIdUnderAnotherKeyIsMarkedUntilItsRowIsSentAgain() {
+    defineSource(true, SKIP);
+    send("1", 7, 1, 0, 9000);
+    assertThat(amount(1)).isEqualTo("9000");
+    send("none", 7, NULL, 0, 9000);
+    assertThat(amount(1)).isEqualTo("marked");
+    send("1", 7, 1, 0, 9000);
+    assertThat(amount(1)).isEqualTo("9000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'keyed_by_row: true,', null", "'', marked"})
+  void aViewStopsServingTheRow(String kafka, String expected) {
+    node.define(
+        "views: [{name: shown, version: 1, feed: stream, features: {amount: long}, %s}]"
+            .formatted(TABLE.formatted(true, SKIP + kafka)));
+    send("row", 7, 1, 0, 9000);
+    send("row", 7, NULL, 1, 9000);
+    assertThat(amount(1)).isEqualTo(expected);
+    send("other", 8, 1, 2, 5);
+    send("row", 7, NULL, 3, 9000);
+    assertThat(amount(1)).isEqualTo("5");
+  }
+
+  @Test
+  void aReplayUnlinksToo() {
+    defineSource(false, SKIP);
+    send("row", 7, 1, 0, 9000);
+    send("row", 7, NULL, 0, 9000);
+    send("other", 8, NULL, 0, 5);
+    send("other", 8, 1, 0, 5);
+    assertThat(amount(1)).isEqualTo("marked");
+    defineSource(true, SKIP);
+    assertThat(node.replay().remaining()).isZero();
+    assertThat(amount(1)).isEqualTo("5");
+  }
+
+  @Test
+  @KnownBug(failsWith = "the former entity's sum")
+  void aRowFromBeforeBothLinesStopsCounting() {
+    defineSource(true, "");
+    send("row", 7, 1, 0, 9000);
+    assertThat(amount(1)).isEqualTo("9000");
+    defineSource(true, SKIP);
+    send("row", 7, NULL, 0, 9000);
+    assertThat(amount(1)).as("the former entity's sum").isIn("0", "marked");
+  }
+
+  @Test
+  @KnownBug(failsWith = "the former entity's sum")
+  void soDoesOneThatIsStoredAfterItsUnlinking() {
+    defineSource(false, SKIP);
+    send("row", 7, 1, 0, 9000);
+    assertThat(amount(1)).isEqualTo("marked");
+    defineSource(true, SKIP);
+    send("row", 7, NULL, 0, 9000);
+    assertThat(amount(1)).isEqualTo("marked");
+    node.replay();
+    assertThat(amount(1)).as("the former entity's sum").isIn("0", "marked");
+  }
+
+  private void defineSource(boolean isDeclared, String kafka) {
+    node.define(
+        """
+        sources: [{name: payments, id: id, fields: {amount: long}, %s}]
+        views: [{name: shown, version: 1, team: t, source: payments, features: {amount: {agg: sum, of: amount, window: 30d}}}]
+        """
+            .formatted(TABLE.formatted(isDeclared, kafka)));
+  }
+
+  private void send(String key, int id, int borrower, int hour, long amount) {
+    node.pass(Times.SECOND);
+    String row =
+        "{\"id\":%s,\"borrower\":%s,\"at\":\"%s\",\"amount\":%d,\"__deleted\":\"false\"}"
+            .formatted(
+                id % 2 == 0 ? "" + id : "\"p" + id + "\"",
+                borrower == NULL ? "null" : "" + borrower,
+                Times.format(DAY_AGO + hour * Times.HOUR),
+                amount);
+    topic.send(key, row, node.now());
+  }
+
+  private String amount(long borrower) {
+    assertThat(node.read(500)).isTrue();
+    Values values = node.values(List.of("shown@v1:amount"), borrower, node.now(), node.now());
+    return values.isDegraded(0) ? "marked" : "" + values.boxed(0);
+  }
+}
