@@ -59,6 +59,7 @@ import dev.furrow.server.jobs.Foresight;
 import dev.furrow.server.jobs.HorizonMover;
 import dev.furrow.server.jobs.Nightly;
 import dev.furrow.server.jobs.PeerFiles;
+import dev.furrow.server.jobs.ZoneRulesReporter;
 import dev.furrow.server.kafka.KafkaIngest;
 import dev.furrow.server.loads.GapGauges;
 import dev.furrow.server.loads.GapRoutes;
@@ -411,6 +412,7 @@ final class Node implements AutoCloseable {
     serve(new FeastPush(timeline, largeBodies, ingest));
     own(new PostSurvey(timeline, calls));
     own(new HorizonMover(timeline));
+    own(new ZoneRulesReporter(timeline));
     new LagGauges(timeline, shards, metrics);
     Foresight foresight = new Foresight(transport, timeline, shards, daily);
     serve(
