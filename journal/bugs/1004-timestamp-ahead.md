@@ -10,5 +10,8 @@
 
 **Test.** That seed always runs.
 
-**Open.** If it is read only after that time, its timestamp still passes for the earliest. It then beats, unmarked, a version from another partition or a post that was accepted before the row's time. To doubt every such timestamp was not tried.
-`UndoneCorrectionsTest.aRecordDatedAheadAndReadAfterItsTimeUndoesNoPost` is expected to fail.
+**Remainder.** Read only after that time, its timestamp still passed for the earliest. Now no timestamp that is its row's time, or yet to come, bounds anything.
+The record may be as old as `max_future` and its partition's watermark allow. A reject keeps that watermark, so a replay judges as the reader would have.
+`UndoneCorrectionsTest.aRecordDatedAheadAndReadAfterItsTimeUndoesNoPost` shows it.
+
+**Cost.** In a backlog, such a record is marked where a differing post or another partition's version came within `max_future` before its time.

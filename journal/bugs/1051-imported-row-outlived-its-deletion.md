@@ -10,5 +10,9 @@
 
 **Tests.** `DatabaseModelTest` with `CONNECTOR_AND_IMPORTS` failed for 13 of 50 seeds without the fix.
 
-**Cost.** Each read of a view in which any row was dated back looks in `moved`. A batch's row has no key, so one that the topic never had at that time is still not tied to its later changes.
-`UndoneCorrectionsTest.aChangeDatesBackAnImportedRowThatTheTopicNeverHad` is expected to fail.
+**Cost.** Each read of a view in which any row was dated back looks in `moved`.
+
+**Remainder.** A batch's row has no key, so one that the topic never had was not tied to its changes. Nothing tells its dating back from another row's insertion at an earlier time.
+So `ValueFinder` marks it once a key first appears after the batch, at an earlier time, by a row or a deletion. A later load ends that.
+`UndoneCorrectionsTest` and the stories of `IMPORTS_THEN_CONNECTOR` show it. A read that serves a batch's row now looks for such notes.
+A change that was read before the batch was published still yields to the batch.

@@ -15,5 +15,8 @@
 
 **Cost,** not timed. Each record carries a provenance to every copy. On disk a postmark takes no bits while its entity's are the same. A topic that is not keyed by entity pays a look-up for each record, as does a restarted copy until it has passed what was written before.
 
-**Limit.** A version accepted over two days ago has no say, since it may be in the archive. That takes a partition which is two days behind another, or behind a post. Nor has one that was posted before the source had a topic.
-In `UndoneCorrectionsTest`, `aPlainSourcesBacklogOfThreeDaysUndoesNoPost` and `theBacklogOfATopicThatAPlainSourceGainsUndoesNoPost` are expected to fail.
+**Remainders,** both in `UndoneCorrectionsTest`. A version accepted over two days ago had no say, nor had one posted before the source had a topic. Both exceptions are gone.
+Every posted event has a postmark, which a source that becomes a change feed also heeds.
+
+So each posted event carries a provenance through the log. And a record that is over two days old may be compared with archived rows. If the archive is away then, the copy reopens and its shard waits. That outage has no test.
+To mark instead would mark every row of a long backlog, since copies can agree on nothing but the rows.

@@ -15,8 +15,11 @@ Each copy looks for a row since the erasure that has those hashes, and stores th
 | Ask the shard first whether the id has a version | That version may still be on its way. |
 | Mark every later value of a returned key | Clean input would be marked for ever. |
 
-**Left.** A deletion that finds no row leaves no note. So if an older version of that id is a reject, and is replayed afterwards, it counts.
-`LosslessTwinTest.suchAChangeBeatsAnOlderVersionThatIsReplayedAfterIt` is expected to fail.
+**Remainder.** A deletion that finds no row leaves no note, so an older version that was replayed afterwards counted. Now an erased key's replayed change is marked, until its next change or a load.
+`LosslessTwinTest.suchAChangeBeatsAnOlderVersionThatIsReplayedAfterIt` shows it.
+
+**Left.** An older version that is read afterwards from another partition still counts, and `andOneThatIsReadAfterItFromAnotherPartition` is expected to fail.
+To mark it would mark every returned key. A note under the key's hash would do, and was not tried: shards place and split rows by the key itself.
 
 **Test.** `LosslessTwinTest`, for sources and views, posted and from a topic.
 

@@ -21,6 +21,7 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.registry.Command;
+import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -328,10 +329,35 @@ class LosslessTwinTest extends Twins {
         .isIn("0", MARKED);
   }
 
-  /** A change feed's record of one event, written now. */
+  @Test
+  @KnownBug(failsWith = "sum after the other partition")
+  void andOneThatIsReadAfterItFromAnotherPartition() {
+    open(0, Level.NEWEST);
+    maxFuture = HOUR;
+    defineStreams();
+    lossy.erase("borrower", 0);
+    pass(DAY);
+    ShardWrite older = change(1, 0, now, /* isInTurn= */ true);
+    pass(MINUTE);
+    for (ShardWrite write : List.of(change(1, START - DAY, /* isInTurn= */ true), older)) {
+      whole.write(write);
+      lossy.write(logged(write));
+      pass(MINUTE);
+    }
+    assertThat(served(whole, "spend@v1:hopping", 0, now, now)).isEqualTo("0");
+    assertThat(served(lossy, "spend@v1:hopping", 0, now, now))
+        .as("sum after the other partition")
+        .isIn("0", MARKED);
+  }
+
   private ShardWrite change(long offset, long time, boolean isInTurn) {
+    return change(0, offset, time, isInTurn);
+  }
+
+  /** A change feed's record of one event, written now. */
+  private ShardWrite change(int partition, long offset, long time, boolean isInTurn) {
     Provenance record =
-        new Provenance(Provenance.Kind.CHANGE, 1, 0, 0, offset, now, 1)
+        new Provenance(Provenance.Kind.CHANGE, 1, partition, 0, offset, now, 1)
             .judged(Provenance.Clock.TRUSTED, Provenance.KeyRole.NONE)
             .inTurn(isInTurn);
     Row row = new Row(2).entity(EntityKey.of(0)).id(1).time(time).set(0, 9000L).provenance(record);

@@ -161,7 +161,7 @@ public final class FolderStore implements ShardStore {
       // Part of the entry may be in memory. The files are sound, so reopening puts it right.
       health.close();
       if (e instanceof ArchiveException) { // A refusal would promise that nothing was stored.
-        throw new IllegalStateException("A change feed's source has archived runs", e);
+        throw new IllegalStateException("A record must be compared with archived rows", e);
       }
       throw e;
     }

@@ -89,16 +89,20 @@ final class LossRecorder {
         || (table.kind() == Table.Kind.STORED_VIEW && assignment.kafka().keyedByEntity());
   }
 
-  /**
-   * A key's last record stands for its others only if it replaces them all, and goes to their
-   * entity. A row's id may be deleted, and then given to another entity.
-   */
+  /** A key's last record stands for its others only if it replaces them all, for their entity. */
   private String prefixOfThinning() {
-    return Boolean.TRUE.equals(assignment.kafka().keyedByRow())
-            && assignment.kafka().keyedByEntity()
-            && !timeline.catalog().usualFields(assignment.table().id()).otherKeys()
+    return Boolean.TRUE.equals(assignment.kafka().keyedByRow()) && !mayGiveKeyToAnotherEntity()
         ? Gap.THINNED
         : Gap.UNTRACED;
+  }
+
+  /**
+   * Compaction then takes the row's deletion, though the row was read or is in another partition.
+   */
+  private boolean mayGiveKeyToAnotherEntity() {
+    return Boolean.TRUE.equals(assignment.kafka().keyedByRow())
+        && (!assignment.kafka().keyedByEntity()
+            || timeline.catalog().usualFields(assignment.table().id()).otherKeys());
   }
 
   /** Whether the stream never claimed those times, or another shard's feed found the same. */
@@ -114,7 +118,11 @@ final class LossRecorder {
   }
 
   private TimeRange eventTimes(Loss loss) {
-    return new TimeRange(assignment.earliestEventAfter(loss.watermark()), latestEvent(loss));
+    long from = assignment.earliestEventAfter(loss.watermark());
+    long to = latestEvent(loss);
+    // A view also serves the rows from before the times that it claims.
+    boolean mayHideDeletion = loss.cause() == Gap.Cause.COMPACTION && mayGiveKeyToAnotherEntity();
+    return new TimeRange(from, mayHideDeletion ? Math.max(to, from + 1) : to);
   }
 
   /** Never in the future, where no load could close the gap. */

@@ -495,7 +495,21 @@ class DatabaseModelTest {
                   row ->
                       Objects.equals(row.borrower(), borrower)
                           && (!database.containsValue(row) || mayBeTakenFor(row, own)))
-          || anyHaveNoOrder(own);
+          || anyHaveNoOrder(own)
+          || (!connector.isSource()
+              && own.stream().anyMatch(one -> isPostUnderUnreadDeletion(one, own)));
+    }
+
+    /** A read does not go by timestamps there. */
+    private static boolean isPostUnderUnreadDeletion(Sent post, List<Sent> own) {
+      return post.partition() < 0
+          && own.stream()
+              .anyMatch(
+                  one ->
+                      one.isDeletion()
+                          && one.at() < post.at()
+                          && one.checksBefore() == post.checksBefore()
+                          && one.row().time() >= post.row().time());
     }
 
     private boolean anyHaveNoOrder(List<Sent> some) {

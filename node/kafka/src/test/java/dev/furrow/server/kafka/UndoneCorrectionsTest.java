@@ -113,6 +113,25 @@ class UndoneCorrectionsTest {
     assertThat(amount(1, node.now())).isEqualTo("marked");
   }
 
+  @Test
+  void norDoesItInATopicThatGrewBeforeItsViewWasMade() {
+    topic.misplace("loan", row(1, DAY_AGO, 9000), node.now());
+    node.pass(Times.MINUTE);
+    topic.send("loan", row(1, DAY_AGO, 9000).replace("}", ",\"__deleted\":true}"), node.now());
+    topic.send("loan", row(2, DAY_AGO, 7), node.now());
+    topic.compact();
+    node.pass(Times.DAY);
+    node.define(
+        "views: [{name: shown, version: 1, feed: stream, features: {amount: long}, %s}]"
+            .formatted(
+                TABLE
+                    .formatted("fixed_entity: true,", "keyed_by_row: true,")
+                    .replaceFirst("complete_from: \\S+", "")));
+    catchUp();
+    node.pass(2 * Times.HOUR);
+    assertThat(amount(1, node.now())).as("amount of the deleted row").isEqualTo("marked");
+  }
+
   private void define(String sourceOrViewsKafka) {
     if (sourceOrViewsKafka.equals("source")) {
       defineSource("fixed_entity: true,");
