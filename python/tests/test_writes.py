@@ -59,20 +59,22 @@ def courier(node: Node) -> Iterator[LateCourier]:
         server.shutdown()
 
 
+VIEW = {
+    "name": "limits",
+    "version": 1,
+    "team": "risk",
+    "entity": "borrower",
+    "time": "at",
+    "feed": "stream",
+    "watermark": "caught_up",
+    "complete_from": "2020-01-01T00:00:00Z",
+    "features": {"amount": "long"},
+}
+
+
 @pytest.fixture(scope="module", autouse=True)
 def limits(client: furrow.Client) -> None:
-    view = {
-        "name": "limits",
-        "version": 1,
-        "team": "risk",
-        "entity": "borrower",
-        "time": "at",
-        "feed": "stream",
-        "watermark": "caught_up",
-        "complete_from": "2020-01-01T00:00:00Z",
-        "features": {"amount": "long"},
-    }
-    client.apply({"views": [view]})
+    client.apply({"views": [VIEW]})
 
 
 def row(amount: int, at: datetime = YESTERDAY) -> pd.DataFrame:
@@ -118,6 +120,27 @@ def test_nor_does_one_that_a_proxy_gave_up_on(node: Node, courier: LateCourier) 
     assert failure.value.code == "outcome_unknown"
     assert courier.kept is not None
     assert courier.node.send(courier.kept).json()["error"]["code"] == "expired"
+
+
+def test_a_stored_write_is_not_denied_when_its_retry_is_refused(
+    client: furrow.Client, node: Node, courier: LateCourier
+) -> None:
+    client.apply({"views": [VIEW | {"name": "caps"}]})
+
+    def deliver_and_retire() -> None:
+        assert courier.kept is not None
+        del courier.kept.headers["Furrow-Deadline"]  # On a busy machine it might expire.
+        courier.node.send(courier.kept).raise_for_status()
+        client.apply({"views": [VIEW | {"name": "caps", "retired": True}]})
+
+    courier.on_keeping = deliver_and_retire
+    with (
+        furrow.Client(f"http://127.0.0.1:{courier.server_port}", node.token) as distant,
+        pytest.raises(furrow.FurrowError, match="retired") as failure,
+    ):
+        distant.ingest("caps@v1", row(100))
+
+    assert failure.value.code == "outcome_unknown"
 
 
 def test_nor_does_the_retry_of_one_that_was_stored(

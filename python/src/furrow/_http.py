@@ -202,6 +202,9 @@ class Connection:
                 return self._write_within(seconds, target, content, write)
             except FurrowError as error:
                 if error.code not in _PASSING:
+                    if any(failure.code == "outcome_unknown" for failure in failures):
+                        doubt = f"{error}; an earlier attempt may or may not have been stored"
+                        raise FurrowError("outcome_unknown", doubt) from error
                     raise
                 failures.append(error)
                 if error.code != "expired":

@@ -173,7 +173,7 @@ final class RowWrite {
   private void conclude(Response response, @Nullable Throwable failure) {
     if (failure != null) {
       fail(FurrowException.of(failure));
-    } else if (inDoubt != null && !response.succeeded() && response.error().code().retryable()) {
+    } else if (inDoubt != null && !response.succeeded()) {
       fail(response.error());
     } else {
       if (response.succeeded() && retries > FREE_RETRIES) {

@@ -2,16 +2,20 @@ package dev.furrow.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.client.FakeNode.Received;
 import dev.furrow.client.FakeNode.Reply;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -145,6 +149,19 @@ class RowWriteTest {
 
       assertThat(all).filteredOn(one -> !one.received.isEmpty()).containsExactly(survivor.get());
     }
+  }
+
+  @Test
+  void theRefusalOfARetryDoesNotDenyTheAttemptBeforeIt() {
+    node.time = () -> time.addAndGet(Times.SECOND / 4);
+    Iterator<Reply> replies =
+        List.of(Reply.error(503, "outcome_unknown"), Reply.error(400, "bad_input")).iterator();
+    node.answers = request -> replies.next();
+
+    assertThatThrownBy(() -> client.write("limits@v1", row(1, 1)))
+        .isInstanceOfSatisfying(
+            FurrowException.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
   }
 
   @Test

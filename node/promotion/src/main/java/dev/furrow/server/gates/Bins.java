@@ -11,6 +11,9 @@ final class Bins {
   private static final int QUANTILES = 10;
   private static final double SMALL_REST = 0.2;
 
+  /** About one new value in n falls beyond each end of a sample of n, by chance alone. */
+  private static final int ROWS_TO_TRUST_A_RANGE = 400;
+
   /** Stands in for the share of an empty bin, whose logarithm would be infinite. */
   private static final double LEAST_SHARE = 1e-4;
 
@@ -40,8 +43,8 @@ final class Bins {
       double[] below = Arrays.stream(sorted).filter(value -> value < usual).toArray();
       double[] above = Arrays.stream(sorted).filter(value -> value > usual).toArray();
       if (below.length + above.length <= SMALL_REST * sorted.length) {
-        addHalves(below, found);
-        addHalves(above, found);
+        addHalves(below, sorted.length, found);
+        addHalves(above, sorted.length, found);
       }
     }
     edges = found.build().sorted().distinct().toArray();
@@ -56,12 +59,12 @@ final class Bins {
   }
 
   /** No finer, since a small sample would then leave bins empty by chance. */
-  private static void addHalves(double[] sorted, DoubleStream.Builder edges) {
+  private static void addHalves(double[] sorted, int rows, DoubleStream.Builder edges) {
     if (sorted.length > 0) {
-      edges
-          .add(Math.nextDown(sorted[0]))
-          .add(sorted[(sorted.length - 1) / 2])
-          .add(sorted[sorted.length - 1]);
+      edges.add(sorted[(sorted.length - 1) / 2]);
+      if (rows >= ROWS_TO_TRUST_A_RANGE) {
+        edges.add(Math.nextDown(sorted[0])).add(sorted[sorted.length - 1]);
+      }
     }
   }
 

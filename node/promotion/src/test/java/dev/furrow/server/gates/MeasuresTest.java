@@ -17,6 +17,8 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class MeasuresTest {
@@ -242,6 +244,23 @@ class MeasuresTest {
         assertThat(bins.psi(reference, mostlyZero(random, rest, sign * 1e3))).isGreaterThan(0.25);
         assertThat(bins.psi(reference, mostlyZero(random, rest, sign * 1e-3))).isGreaterThan(0.25);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 400})
+  void valuesBeyondTheFewThatASmallHoldoutHasAreNoDrift(int rows) {
+    Random random = new Random(1);
+    for (double rest : new double[] {0.03, 0.05, 0.11}) {
+      int failed = 0;
+      int failedByDeciles = 0;
+      for (int trial = 0; trial < 500; trial++) {
+        double[] reference = Arrays.copyOf(mostlyZero(random, rest, 1), rows);
+        double[] live = mostlyZero(random, rest, 1);
+        failed += new Bins(reference).psi(reference, live) > 0.2 ? 1 : 0;
+        failedByDeciles += Bins.ofDeciles(reference).psi(reference, live) > 0.2 ? 1 : 0;
+      }
+      assertThat(failed - failedByDeciles).as("of 500, with a rest of %s", rest).isLessThan(10);
     }
   }
 
