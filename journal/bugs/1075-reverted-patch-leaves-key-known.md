@@ -6,10 +6,13 @@
 
 **Cause.** The note of an entity's expired rows said that one stood, but not which batch had brought it.
 
-**Fix.** If all came in up to six batches, and no batch had withdrawn one, the note names them. None stands once those are reverted.
+**Fix.** If all came in batches, and no batch had withdrawn one, the note names them. None stands once those are reverted.
+It first named six at most, which only moved the bug to seven.
 
-**What stays.** Any other key stays known, as does one whose expired rows are retracted later. Telling that needs each row's identity, which the retention has removed, or a note that grows with every load.
+**What stays.** A key stays known if its expired rows are retracted later. Take two histories, in which its only expired row of some time has the id 1 or the id 2. After the purge both have the same files,
+and a retraction of id 1 leaves the key in only one. Likewise a streamed row makes its key known although a purged patch had retracted it. 2 of 500 seeds of `UnpurgedTwinTest` showed that, and it now allows for it.
+A key also stays known if a batch had withdrawn one of its expired rows.
 
-**Test.** `ExpiredEntitiesTest.aKeyIsUnknownAgainOnceThePatchesOfItsExpiredRowsAreReverted`. With seven patches, `howeverManyPatchesThoseWere` is expected to fail.
+**Test.** `ExpiredEntitiesTest.aKeyIsUnknownAgainOnceThePatchesOfItsExpiredRowsAreReverted` and `howeverManyPatchesThoseWere`.
 
-**Cost.** Up to two more rows in such a note.
+**Cost.** In a source that only batches feed, a key's note grows by one or two bytes for each batch that had it, and so tells which those were. A view's notes don't grow with its loads.

@@ -254,21 +254,24 @@ class ExpiredEntitiesTest {
     assertThat(isKnown()).isFalse();
   }
 
-  @Test
-  @KnownBug(failsWith = "known after seven reverts")
-  void howeverManyPatchesThoseWere() {
+  @ParameterizedTest
+  @ValueSource(ints = {7, 60})
+  void howeverManyPatchesThoseWere(int count) {
     open(folder);
     List<Long> patches = new ArrayList<>();
-    for (int day = 0; day < 7; day++) {
-      String row = row(KEY, OLD + day * DAY);
+    for (int hour = 0; hour < count; hour++) {
+      String row = row(KEY, OLD + hour * Times.HOUR);
       patches.add(shard.seal("taps", LoadState.Kind.PATCH, TimeRange.ALL, null, row));
       shard.publishLoad(patches.getLast());
     }
     purge();
 
-    patches.reversed().forEach(patch -> shard.submit(new Command.RevertLoad(patch, null)));
+    for (long patch : patches.reversed()) {
+      assertThat(isKnown()).isTrue();
+      shard.submit(new Command.RevertLoad(patch, null));
+    }
 
-    assertThat(isKnown()).as("known after seven reverts").isFalse();
+    assertThat(isKnown()).isFalse();
   }
 
   /** One has ended a purge, and the other has yet to begin it. */

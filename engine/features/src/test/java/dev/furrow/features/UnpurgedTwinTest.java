@@ -80,6 +80,7 @@ class UnpurgedTwinTest {
   /** By entity, when one of those was first withdrawn. Nobody can tell whether it was the last. */
   private final Map<Integer, Long> inDoubtSince = new HashMap<>();
 
+  private final Map<Place, Long> patchedAwayAt = new HashMap<>();
   private long purgedAt = Times.BEGINNING;
   private long purgedBefore = Times.BEGINNING;
 
@@ -164,6 +165,12 @@ class UnpurgedTwinTest {
   private void stream(String table, String rows) {
     each(shard -> shard.stream(table, rows));
     withdraw(retractedBy(rows));
+    withdraw(rows.lines().map(Place::of).filter(this::wasPatchedAwayAndPurged).toList()::contains);
+  }
+
+  /** A streamed row yields to such a patch, but only while its retraction is kept. */
+  private boolean wasPatchedAwayAndPurged(Place place) {
+    return patchedAwayAt.getOrDefault(place, Times.NEVER) < purgedAt;
   }
 
   private static Predicate<Place> retractedBy(String rows) {
@@ -232,6 +239,10 @@ class UnpurgedTwinTest {
       revertible.add(
           new Batch(id, twin.now(), null, rows.lines().map(Place::of).toList()::contains));
       withdraw(retractedBy(rows));
+      rows.lines()
+          .map(Place::of)
+          .filter(retractedBy(rows))
+          .forEach(place -> patchedAwayAt.putIfAbsent(place, twin.now()));
     } else {
       revertible.add(new Batch(id, twin.now(), range, place -> range.contains(place.time())));
       withdraw(revertible.getLast().places());

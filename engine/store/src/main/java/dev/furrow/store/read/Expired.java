@@ -1,5 +1,6 @@
 package dev.furrow.store.read;
 
+import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.FurrowException;
@@ -18,6 +19,8 @@ import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.Table;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -35,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsureBefore release 0.4.0 did not note whether one stood before this time
  * @param turns the times up to {@code notedAt} from which one stood, none did, one did, and so on
  * @param hiders if none stood at {@code notedAt}, the batches whose revert may bring one back
- * @param bearers if one stood, and a few batches had them all, those batches
+ * @param bearers if one stood, and batches that can be reverted had them all, those batches
  */
 public record Expired(
     long from,
@@ -72,7 +75,7 @@ public record Expired(
       }
     }
     var turns = new LongArrayList(words, FIXED_WORDS, (int) words[3]);
-    var batches = new LongArrayList(words, FIXED_WORDS + turns.size(), (int) words[4]);
+    LongList batches = unpack(words, FIXED_WORDS + turns.size(), (int) words[4]);
     LongList hiders = turns.size() % 2 == 0 ? batches : LongList.of();
     LongList bearers = turns.size() % 2 == 1 ? batches : LongList.of();
     return new Expired(words[0], before, settledAt, words[1], words[2], turns, hiders, bearers);
@@ -99,7 +102,7 @@ public record Expired(
     LongList batches = turns.size() % 2 == 0 ? hiders : bearers;
     LongList words = LongArrayList.of(from, notedAt, unsureBefore, turns.size(), batches.size());
     words.addAll(turns);
-    words.addAll(batches);
+    words.addAll(pack(batches));
     words.size(WORDS_IN_ROW * Math.ceilDiv(words.size(), WORDS_IN_ROW));
     rows.reset(WIDTH, Dictionaries.NONE);
     for (int start = 0; start < words.size(); start += WORDS_IN_ROW) {
@@ -115,6 +118,31 @@ public record Expired(
       rows.setCell(WIDTH, row, ((1L << WIDTH) - 1) & ~absent);
     }
     return rows;
+  }
+
+  /** Each id as a step from the one before, since years of daily loads may have borne the rows. */
+  private static LongList pack(LongList ids) {
+    Bytes.Writer steps = new Bytes.Writer();
+    long last = 0;
+    for (long id : ids) {
+      steps.varint(id - last);
+      last = id;
+    }
+    byte[] bytes = steps.toArray();
+    long[] words = new long[Math.ceilDiv(bytes.length, Long.BYTES)];
+    ByteBuffer.wrap(Arrays.copyOf(bytes, words.length * Long.BYTES)).asLongBuffer().get(words);
+    return LongList.of(words);
+  }
+
+  private static LongList unpack(long[] words, int from, int count) {
+    ByteBuffer bytes = ByteBuffer.allocate((words.length - from) * Long.BYTES);
+    bytes.asLongBuffer().put(words, from, words.length - from);
+    Bytes.Reader steps = new Bytes.Reader(bytes.array());
+    LongList ids = new LongArrayList(count);
+    for (long id = 0; ids.size() < count; ids.add(id)) {
+      id += steps.varint();
+    }
+    return ids;
   }
 
   /** Null if an erasure has taken all the rows that it speaks of. */

@@ -25,11 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that one cutoff takes of one entity, on their way into its {@link Expired}. */
 final class ExpiringRows {
-  /** Daily loads would otherwise grow every entity's note for ever. */
-  private static final int MOST_BEARERS = 6;
 
   private final @Nullable Expired former;
   private final long instant;
+  private final boolean isView;
   private final List<LoadState> batches;
   private final LoadIndex loads;
   private final Visibility visibility;
@@ -37,7 +36,7 @@ final class ExpiringRows {
   private final Map<Long, LongList> retractionsByTime = new HashMap<>();
   private final LongSortedSet hiders = new LongAVLTreeSet();
   private final LongSortedSet bearers = new LongAVLTreeSet();
-  private boolean areAllOfBatches = true;
+  private boolean areAllRevertible = true;
   private long from = Times.NEVER;
   private long before = Times.BEGINNING;
   private long settledAt = Times.BEGINNING;
@@ -45,7 +44,8 @@ final class ExpiringRows {
   /**
    * @param now at the cutoff's instant
    */
-  ExpiringRows(Table table, EntityKey entity, @Nullable Expired former, Sight now) {
+  ExpiringRows(Table table, EntityKey entity, @Nullable Expired former, Sight now, boolean isView) {
+    this.isView = isView;
     this.former = former;
     instant = now.acceptedBy();
     batches = now.loads().of(table.id());
@@ -56,7 +56,7 @@ final class ExpiringRows {
       hiders.addAll(former.hidersAt(instant, loads));
       if (former.standsAt(instant, loads)) {
         bearers.addAll(former.bearers());
-        areAllOfBatches = !bearers.isEmpty();
+        areAllRevertible = !bearers.isEmpty();
       }
       from = former.from();
       before = former.before();
@@ -87,9 +87,11 @@ final class ExpiringRows {
       if (rows.isRetraction(row)) {
         retractionsByTime.computeIfAbsent(time, _ -> new LongArrayList()).add(arrival);
       } else if (load == null) {
-        areAllOfBatches = false;
+        areAllRevertible = false;
       } else if (load.visibleAt(instant)) {
         bearers.add(load.id());
+        // A view's load can't be reverted once a purge has taken rows of it.
+        areAllRevertible &= !(isView && load.ownsRange());
       }
       if (hidden.contains(time) || (load != null && !load.visibleAt(instant))) {
         continue;
@@ -123,7 +125,7 @@ final class ExpiringRows {
     arrivals.unstableSort(null);
     LongList turns = turns(standingAt);
     boolean stands = turns.size() % 2 == 1;
-    boolean areFew = areAllOfBatches && hiders.isEmpty() && bearers.size() <= MOST_BEARERS;
+    boolean canFall = areAllRevertible && hiders.isEmpty();
     return new Expired(
         from,
         before,
@@ -132,7 +134,7 @@ final class ExpiringRows {
         former == null ? Times.BEGINNING : former.unsureBefore(),
         turns,
         stands ? LongList.of() : new LongArrayList(hiders),
-        stands && areFew ? new LongArrayList(bearers) : LongList.of());
+        stands && canFall ? new LongArrayList(bearers) : LongList.of());
   }
 
   /** Goes from each instant to the next at which the answer can be another. */

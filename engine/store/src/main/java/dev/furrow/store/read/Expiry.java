@@ -227,7 +227,9 @@ public final class Expiry {
 
     @Nullable Expired take(
         Cutoff cutoff, long before, List<BlockView> old, @Nullable Expired former) {
-      var rows = new ExpiringRows(table, entity, former, Sight.at(cutoff.instant(), loads));
+      var rows =
+          new ExpiringRows(
+              table, entity, former, Sight.at(cutoff.instant(), loads), cutoff.keepsLatest());
       old.forEach(block -> rows.add(block, before));
       return rows.noted(
           asOf -> {
