@@ -29,7 +29,7 @@ Today's behaviour was read from the code and from the other bugs' files. Only ro
 | 14 | No fresh score needs the archive. | Text | Any number of rows may be retracted, so nodes would have to keep them all. The score gets 503. |
 | 15 | Old history is stored once. | Racing nodes: true ([805](805-two-uploads-leave-two-objects.md)). The rest: text. | Copies whose files differ each need their own. It costs only space. |
 | 16 | Adding `fixed_entity` mends a change feed. | Text | With an archive, all history would first have to return to every copy, which is a new feature. The refusal says to define a new source. |
-| 17 | No summary changes an answer. | Text | It holds unless the builder has or computes wrong values under right checksums, and nodes are trusted in that. Comparing every record would end the sharing, and the builder would still answer wrongly. That was not tried. |
+| 17 | No summary changes an answer. | True of nodes that compute rightly ([1271](1271-summary-of-other-rows.md)) | One that does not also answers wrongly without summaries. |
 | 18 | With a node down, scoring goes on and writes pause for 2 s at most. | Text | Speed work. The runbook has the tests' 3 s, and the misses. |
 | 19 | Overload is refused to the team that causes it. | It is, but others are slowed: text | Speed work, and [787](787-reads-delay-changes-on-shared-cores.md) is open. |
 | 20 | `/ready` means a healthy disk. | True ([1120](1120-ready-on-a-full-disk.md)) | `FullDiskTest` |
@@ -39,8 +39,22 @@ Today's behaviour was read from the code and from the other bugs' files. Only ro
 | 24 | A record is nearly always readable in 150 ms. | Text | Speed work. The page points to the figures. |
 | 25 | A 32-bit float counts by its shortest digits in every client. | Text | Feast's client sends it as the double of the same value. To shorten that would turn a true 1234567.125 into 1234567.1. |
 | 26 | Of boosted models with sparse input, only XGBoost is refused. | True already | Only it takes the zeros for nulls. The README was wrong. |
-| 27 | Each test that the known issues name is expected to fail. | Text | The README's column of tests is to name only those. |
+| 27 | Each test that the known issues name is expected to fail. | True | The README's column of tests names only those. |
 | 28 | The testing page lists what the checker leaves out. | True | Each of the five subjects is in its workload or in that list. |
+
+## Why these stay text
+
+Each was judged again by reading. Nothing was built for them.
+
+| | What the stronger statement would take |
+|---|---|
+| 9 | The apply does end older rows at once. Only later steps trail. A horizon that followed the clock would let one clock that leaps ahead destroy rows for good, and `Retention` trails to prevent that. |
+| 12 | The archive can't show what happened after a record that it lost. To skip the confirmation would bring back 705 and 903, so the stronger text is the less safe one. |
+| 14 | For any number of rows that nodes keep, one more retraction uncovers an archived row. So they would keep all, or a retraction would wait for the archive while scores use the row that it takes back. A 503 is the right answer. |
+| 19 | Shares of CPU and disk for each team, which is speed work. |
+| 21 | A node that went on beside another history would answer from one of two, and can't know which is meant. The time of a repair grows with the data. |
+| 25 | The float 1234567.1 and the double 1234567.125 reach Furrow as the same bytes from Feast's client. |
+
 
 ## The seven promises
 

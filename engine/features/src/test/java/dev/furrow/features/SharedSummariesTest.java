@@ -2,6 +2,7 @@ package dev.furrow.features;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.SummaryOffer;
@@ -91,6 +92,27 @@ class SharedSummariesTest {
     fill(copy, 1, "shop");
     copy.advanceTo(builder.stream("events", event(99, 0, 1, "shop")));
     assertThat(take(builder.store.files())).isZero();
+  }
+
+  @Test
+  void refusesABuilderWithOneOtherValueThatItsSampleMisses() {
+    fill(copy, 1, "shop");
+    builder.stream("events", event(0, 0, 9, "shop"));
+    copy.stream("events", event(0, 0, 2, "shop"));
+    builder.flush();
+    copy.flush();
+    long asOf = builder.now();
+    long until = asOf + 7 * Times.HOUR;
+    builder.summaries.write(builder.store, asOf, until);
+    SummaryOffer made = builder.store.files().offers(asOf).getFirst();
+    List<byte[]> sample = List.of(EntityKey.of(1).bytes());
+    var offer = new SummaryOffer(made.files(), asOf, made.rowDigest(), made.purged(), sample);
+
+    var _ =
+        copy.summaries.takeOrWrite(copy.store, asOf, until, List.of(offer), builder.store.files());
+
+    assertThat(Shard.shown(copy.readWaiting(copy.plan("spend@v1:total"), 0)))
+        .containsExactly("2001");
   }
 
   @Test

@@ -184,8 +184,7 @@ public final class FolderFiles implements StoreFiles {
   public SummaryWriter receive(
       SummaryOffer offer, SummaryWriter.Order order, FileSet.Source source) {
     Table table = tables.get(offer.files().tableId());
-    if (order.asOf() > segments.flushedTime()
-        || table.streamedRowsInRuns(order.asOf()) != offer.streamedRows()) {
+    if (order.asOf() > segments.flushedTime()) {
       throw FurrowException.refused(
           "the copies' runs of table " + table.id() + " end at other rows");
     }
@@ -195,7 +194,7 @@ public final class FolderFiles implements StoreFiles {
     prepareFor(offer.files());
     Inspection inspection = new Inspection(summaries, table, order, loads, health, offer.sample());
     try {
-      inspection.fetch(offer.files(), source);
+      inspection.fetch(offer, source);
       return inspection;
     } catch (RuntimeException e) {
       inspection.close();

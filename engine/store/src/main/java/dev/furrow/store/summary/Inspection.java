@@ -6,6 +6,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.Loads;
+import dev.furrow.store.SummaryOffer;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.Downloads;
@@ -22,7 +23,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Takes another copy's summaries, if this copy makes the same records for a sample of entities. */
+/**
+ * Takes another copy's summaries, if this copy has the same rows, and makes the same records of a
+ * sample of entities.
+ */
 public final class Inspection extends RecordMaker {
   private final Iterator<byte[]> sample;
   private final List<Path> drafts = new ArrayList<>();
@@ -46,9 +50,10 @@ public final class Inspection extends RecordMaker {
   }
 
   /** Call it first. It throws unless the files are what the order asks for. */
-  public void fetch(FileSet files, FileSet.Source source) {
+  public void fetch(SummaryOffer offer, FileSet.Source source) {
+    require(offer.rowDigest() instanceof Long theirs && theirs == rowDigest(), "is of other rows");
     try {
-      for (FileSet.File file : files.files()) {
+      for (FileSet.File file : offer.files().files()) {
         drafts.add(shelf.newDraft(table.id()));
         var _ = Downloads.fetch(file, source, drafts.getLast(), health);
         opened.add(SummaryFile.open(drafts.getLast()));

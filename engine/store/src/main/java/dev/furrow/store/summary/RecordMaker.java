@@ -12,6 +12,7 @@ import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.Health;
+import dev.furrow.store.read.Scans;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.table.BackdatedLoads;
 import dev.furrow.store.table.LoadIndex;
@@ -61,6 +62,11 @@ abstract class RecordMaker implements SummaryWriter {
   @Override
   public Sight sight() {
     return sight;
+  }
+
+  /** Of whole runs, each of which is read for it only once. */
+  final long rowDigest() {
+    return new Scans(table, health).digest(pinned.parts(), Sight.at(order.asOf(), realLoads));
   }
 
   /** Starts on an entity, given its blocks in the pinned runs. Returns whether it gets records. */

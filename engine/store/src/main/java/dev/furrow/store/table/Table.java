@@ -255,14 +255,6 @@ public final class Table {
     return Arrays.stream(parts).filter(Part::isStreamed).toList();
   }
 
-  /** How many rows the streamed runs that end by a time have, counting every version. */
-  public long streamedRowsInRuns(long acceptedBy) {
-    return streamedParts().stream()
-        .filter(part -> part instanceof Run && part.maxAccepted() <= acceptedBy)
-        .mapToLong(Part::rows)
-        .sum();
-  }
-
   /** By falling greatest event time. */
   public List<Run> archivedRuns() {
     return archivedRuns;
