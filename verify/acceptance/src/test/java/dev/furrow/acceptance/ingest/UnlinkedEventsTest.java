@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.furrow.acceptance.StoredFiles;
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.acceptance.ingest.Accounts.Event;
+import dev.furrow.client.Request;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
 import java.util.List;
@@ -63,6 +64,28 @@ class UnlinkedEventsTest {
       unlink(topic, events.subList(BORROWERS, 2 * BORROWERS));
       accounts.awaitTotals(BORROWERS, events.subList(2 * BORROWERS, events.size()));
       assertThat(accounts.marked(BORROWERS)).isEmpty();
+    }
+  }
+
+  @Test
+  void aBatchIntoSuchATableHasJustItsOwnRows() {
+    Event event = new Event(0, 1, Times.wallClock() - Times.HOUR, 100);
+    try (TestTopic topic = KAFKA.topic("patched", 1);
+        Accounts accounts =
+            new Accounts(
+                KAFKA.cluster,
+                "patched",
+                topic.stream("caught_up", "skip_without_key: true") + ", fixed_entity: true")) {
+      String patch =
+          "/v1/loads/"
+              + accounts
+                  .client
+                  .post("/v1/loads", Map.of("target", accounts.name, "kind", "patch"))
+                  .get("id")
+                  .asLong();
+      accounts.client.send(Request.post(patch + "/rows", Accounts.lines(event.json()))).orThrow();
+      accounts.client.post(patch + "/publish", Map.of("rows", 1));
+      accounts.awaitTotals(1, List.of(event));
     }
   }
 
