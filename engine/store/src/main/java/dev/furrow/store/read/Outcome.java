@@ -49,6 +49,9 @@ final class Outcome {
   /** By the hash of their keys, the deletions of rows that no record has answered. */
   private final Map<Long, List<Deletion>> unanswered = new HashMap<>();
 
+  /** By key, the deletions that its row has returned above, and may yet be dated back beneath. */
+  private final Map<Long, List<Deletion>> beneathReturns = new HashMap<>();
+
   /**
    * By time, the keys of the rows that a change feed's database may still have, beneath nulls or
    * not.
@@ -163,33 +166,38 @@ final class Outcome {
   }
 
   private void answer(RecordKey key, long time) {
+    List<Deletion> due = new ArrayList<>(0);
     if (ofEntity != null) {
-      lift(ofEntity, time);
+      due.add(ofEntity);
       ofEntity = null;
     }
     if (trustsShortKeys) {
-      liftAll(key.shortHash(), time, false);
+      due.addAll(take(unanswered, key.shortHash()));
     }
     if (!Stamp.isShortKey(key.hash())) {
-      liftAll(key.hash(), time, key.role().mayNameRow());
+      due.addAll(take(unanswered, key.hash()));
+    }
+    if (key.role().mayNameRow()) {
+      due.addAll(take(beneathReturns, key.hash()));
+      if (trustsShortKeys) {
+        due.addAll(take(beneathReturns, key.shortHash()));
+      }
+    }
+
+    for (Deletion deletion : due) {
+      if (!deletion.equals(rows.get(deletion.time()))) {
+        continue;
+      }
+      if (time <= deletion.time()) {
+        clearThrough(deletion.time());
+      } else {
+        beneathReturns.computeIfAbsent(key.hash(), _ -> new ArrayList<>()).add(deletion);
+      }
     }
   }
 
-  /**
-   * @param mayGoBack whether the row may yet be dated back, beneath the nulls that it stays above
-   *     now
-   */
-  private void liftAll(long key, long returnTime, boolean mayGoBack) {
-    if (unanswered.get(key) instanceof List<Deletion> deletions) {
-      deletions.forEach(deletion -> lift(deletion, returnTime));
-      deletions.removeIf(deletion -> !mayGoBack || !deletion.equals(rows.get(deletion.time())));
-    }
-  }
-
-  private void lift(Deletion deletion, long returnTime) {
-    if (returnTime <= deletion.time() && deletion.equals(rows.get(deletion.time()))) {
-      clearThrough(deletion.time());
-    }
+  private static List<Deletion> take(Map<Long, List<Deletion>> byKey, long key) {
+    return byKey.remove(key) instanceof List<Deletion> deletions ? deletions : List.of();
   }
 
   private void place(Version version) {

@@ -78,6 +78,8 @@ class DatabaseModelTest {
     CONNECTOR_WITH_TIES,
     /** It stops for a while, and a source's changes come in batches meanwhile. */
     CONNECTOR_THEN_FILES,
+    /** Its table declares that too, so a deletion takes the entity. */
+    CONNECTOR_KEYED_BY_ENTITY,
     APPLICATION,
     APPLICATION_AND_POSTS;
 
@@ -90,6 +92,11 @@ class DatabaseModelTest {
                 && connector.isDocumented()
                 && !connector.keepsTimes();
         case CONNECTOR_THEN_FILES -> connector.isSource() && connector.isDocumented();
+        case CONNECTOR_KEYED_BY_ENTITY ->
+            connector.shape() == Shape.VIEW_OF_ONE_ROW_EACH
+                && connector.key() == Debezium.Key.BARE_ENTITY
+                && !connector.hasNullableEntity()
+                && connector.isDocumented();
         default -> true;
       };
     }
@@ -145,7 +152,7 @@ class DatabaseModelTest {
     private record Change(@Nullable Tuple before, @Nullable Tuple after) {}
 
     /** A record, or a post in partition -1. */
-    private record Sent(Tuple row, boolean isDeletion, int partition, long at, int checksBefore) {}
+    private record Sent(Tuple row, boolean isDeletion, int partition, long at, long lastCheck) {}
 
     private record Question(long borrower, long eventTime, long asOf) {}
 
@@ -175,7 +182,7 @@ class DatabaseModelTest {
     /** A batch has one of their ids at a new time, and does not take it from the old. */
     private final List<@Nullable Long> movedByFiles = new ArrayList<>();
 
-    private int checks;
+    private long lastCheck;
     private boolean hasLostRecords;
     private boolean hasRejects;
     private boolean hasStopped;
@@ -260,7 +267,8 @@ class DatabaseModelTest {
     }
 
     private void define() {
-      node.define(connector.definition(isMended));
+      String keying = writers == Writers.CONNECTOR_KEYED_BY_ENTITY ? "keyed_by_entity: true, " : "";
+      node.define(connector.definition(isMended).replace("brokers:", keying + "brokers:"));
     }
 
     private void beginAtLevelFour() {
@@ -391,7 +399,7 @@ class DatabaseModelTest {
         node.pass(3 * Times.SECOND);
         node.post(Debezium.json(after, Flaw.NONE));
         diary.add("posted " + after);
-        sent.add(new Sent(after, false, -1, node.now(), checks));
+        sent.add(new Sent(after, false, -1, node.now(), lastCheck));
         changes.add(new Change(before, after));
         return;
       }
@@ -447,7 +455,8 @@ class DatabaseModelTest {
       Tuple before = change.before() == null ? null : connector.logged(change.before());
       Tuple row = requireNonNull(change.after() == null ? before : change.after());
       String key = connector.keyOf(row);
-      sent.add(new Sent(row, change.after() == null, topic.partitionOf(key), node.now(), checks));
+      sent.add(
+          new Sent(row, change.after() == null, topic.partitionOf(key), node.now(), lastCheck));
       hasRejects |= flaw != Flaw.NONE && !isMended;
       long timestamp = mishaps.contains(Mishap.BACKDATES) ? row.time() : node.now();
       if (connector.valueOf(before, change.after(), flaw, random) instanceof String value) {
@@ -508,7 +517,7 @@ class DatabaseModelTest {
                   one ->
                       one.isDeletion()
                           && one.at() < post.at()
-                          && one.checksBefore() == post.checksBefore()
+                          && one.lastCheck() == post.lastCheck()
                           && one.row().time() >= post.row().time());
     }
 
@@ -548,8 +557,8 @@ class DatabaseModelTest {
 
     private boolean isKnownToFollowAcceptance(Sent first, Sent next) {
       return !mishaps.contains(Mishap.BACKDATES)
-          && next.checksBefore() > first.checksBefore()
-          && next.at() - first.at() > 2 * Times.MILLISECOND;
+          && next.lastCheck() > first.lastCheck()
+          && next.at() - next.lastCheck() > Times.MILLISECOND;
     }
 
     /** Nothing says which key an imported row has, if the topic never had it. */
@@ -564,7 +573,7 @@ class DatabaseModelTest {
         isRead = node.read(random.nextInt(1, 4));
       }
       diary.add("read");
-      checks++;
+      lastCheck = node.now();
       for (long borrower = 0; borrower < BORROWERS; borrower++) {
         check(new Question(borrower, node.now(), node.now()));
         // A view's earlier times have versions that the database has overwritten.

@@ -8,6 +8,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.features.Status;
 import dev.furrow.features.Values;
+import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No older version beats a correction unmarked, however late it is read. */
@@ -130,6 +132,45 @@ class UndoneCorrectionsTest {
     catchUp();
     node.pass(2 * Times.HOUR);
     assertThat(amount(1, node.now())).as("amount of the deleted row").isEqualTo("marked");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V0_4,false", "V0_4,true", "V0_5,false", "V0_5,true"})
+  void aReturnedRowMayBeDatedBackBeneathItsDeletion(
+      Level first, boolean isKeyedByEntity, @TempDir Path folder) {
+    node.close();
+    node = new OneShardNode(folder, topic, new Random(1), first);
+    String keying = "keyed_by_entity: " + isKeyedByEntity + ",";
+    defineView(keying + (first == Level.V0_4 ? "" : "keyed_by_row: true,"));
+    send(1, DAY_AGO, 9000);
+    topic.send("1", row(1, DAY_AGO, 9000).replace("}", ",\"__deleted\":true}"), node.now());
+    send(1, DAY_AGO + Times.HOUR, 800);
+    catchUp();
+    if (first == Level.V0_4) {
+      node.upgrade();
+      defineView(keying + "keyed_by_row: true,");
+    }
+    node.pass(Times.MINUTE);
+    send(1, DAY_AGO - Times.HOUR, 7);
+    catchUp();
+    assertThat(amount(1, node.now())).isEqualTo("7");
+  }
+
+  @Test
+  @KnownBug(failsWith = "amount that was dated back at level 4")
+  void aRowThatWasDatedBackBeforeTheUpgradeIsMarked(@TempDir Path folder) {
+    node.close();
+    node = new OneShardNode(folder, topic, new Random(1), Level.V0_4);
+    defineView("");
+    send(1, DAY_AGO, 9000);
+    send(1, DAY_AGO - Times.HOUR, 7);
+    catchUp();
+    node.upgrade();
+    defineView("keyed_by_row: true,");
+    catchUp();
+    assertThat(amount(1, node.now()))
+        .as("amount that was dated back at level 4")
+        .isIn("7", "marked");
   }
 
   private void define(String sourceOrViewsKafka) {
