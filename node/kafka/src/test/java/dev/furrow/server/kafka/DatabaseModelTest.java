@@ -12,6 +12,7 @@ import dev.furrow.features.Values;
 import dev.furrow.server.kafka.Debezium.Flaw;
 import dev.furrow.server.kafka.Debezium.Shape;
 import dev.furrow.server.kafka.Debezium.Tuple;
+import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -132,6 +133,14 @@ class DatabaseModelTest {
   @Test
   void aDeletionThatIsCompactedAwayInAGrownTopicStaysMarked(@TempDir Path folder) {
     try (Story story = new Story(folder, 231, Writers.CONNECTOR_WITH_TIES)) {
+      story.play();
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "isMarked=false")
+  void anEntitysUntimedDeletionTakesNoRowOfAnotherPartitionUnmarked(@TempDir Path folder) {
+    try (Story story = new Story(folder, 192, Writers.CONNECTOR_KEYED_BY_ENTITY)) {
       story.play();
     }
   }
