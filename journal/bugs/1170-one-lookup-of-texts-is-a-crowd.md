@@ -11,3 +11,5 @@
 **Test.** `HeavyRequestsTest.aFewLookupsOfLongTextsAreNoCrowd`. A first form, with one caller and three parts, passed without the fix.
 
 **Cost.** A real crowd gets its 429 later, and more of it is evaluated.
+
+**Remainder.** In a crowd, a lookup whose instant aged past 5 s blamed a healthy copy. Its 503 now says that it took too long, as a score's does. `SlowScoreTest` shows it.

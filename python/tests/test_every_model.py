@@ -37,6 +37,7 @@ from sklearn.preprocessing import (
     MaxAbsScaler,
     MinMaxScaler,
     OneHotEncoder,
+    PolynomialFeatures,
     RobustScaler,
     StandardScaler,
     TargetEncoder,
@@ -114,6 +115,12 @@ KINDS: dict[str, Callable[[], Any]] = {
     "min-max scaler": lambda: make_pipeline(MinMaxScaler(clip=True), xgboost()),
     "robust scaler": lambda: make_pipeline(RobustScaler(), histogram()),
     "max-abs scaler": lambda: make_pipeline(MaxAbsScaler(), tree()),
+    "imputed columns": lambda: filled(
+        make_column_transformer((StandardScaler(), [0, 1]), remainder="passthrough"), forest()
+    ),
+    "imputed boosted columns": lambda: filled(
+        make_column_transformer((MinMaxScaler(), [2, 0]), remainder="passthrough"), xgboost()
+    ),
     "bins": lambda: filled(KBinsDiscretizer(10), LogisticRegression()),
     "threshold": lambda: filled(Binarizer(threshold=0.3), LogisticRegression()),
     "one-hot tree": lambda: encoded(OneHotEncoder(handle_unknown="ignore"), tree()),
@@ -217,3 +224,16 @@ def test_other_arithmetic_in_32_bits_before_a_tree_is_refused(client: furrow.Cli
 
     with pytest.raises(ValueError, match=r"PCA .* 32-bit"):
         client.register("short", model, team="risk", features=FEATURES, sample=values)
+
+
+@pytest.mark.parametrize("step", [PCA(2), PolynomialFeatures(3)], ids=str)
+@pytest.mark.parametrize("last", [histogram, lightgbm, KINDS["bins"]])
+def test_arithmetic_whose_last_bit_may_take_another_branch_is_refused(
+    client: furrow.Client, step: Any, last: Any
+) -> None:
+    values = pd.DataFrame(np.random.default_rng(0).random((50, 4)), columns=list(FEATURES))
+    with warnings.catch_warnings(action="ignore"):
+        model = make_pipeline(step, last()).fit(values, values["used"] > 0.5)
+
+    with pytest.raises(ValueError, match=f"a {type(step).__name__} would be served with other scores"):
+        client.register("inexact", model, team="risk", features=FEATURES, sample=values)

@@ -130,6 +130,8 @@ def test_every_shape_may_be_larger_than_a_request(client: furrow.Client, shape: 
         ({"bill": None, "bill.payed": [None, 2]}, "does not name 'bill.paid'"),
         ({"bill": None, "bill.old.paid": [None, 2]}, "does not name 'bill.paid'"),
         ({"bill": None, "bill.payed": [None, 2], "paid": 5}, "right one to bill.paid"),
+        ({"bill.paid": 1, "bill___deleted": True}, "may mark deletions"),
+        ({"paid": 1, "bill/__deleted": True}, "may mark deletions"),
         ({"bill.paid": 1, "mcc": 5}, "right one to shop.mcc"),
         ({"bill_paid": 1, "paid": 5}, "right one to bill.paid"),
         ({"bill": "{'paid': 1}", "paid": 5}, "right one to bill.paid"),
@@ -195,3 +197,14 @@ def test_a_totals_row_is_not_scored(client: furrow.Client) -> None:
             client.score_set(keys, model="totted", version=1)
     for keys in clean:
         assert len(client.score_set(pa.table({"dealer": keys}), model="totted", version=1).table) == len(keys)
+
+
+def test_a_narrow_frame_fits_a_wide_table(client: furrow.Client) -> None:
+    source = {"name": "sparse", "team": "risk", "entity": "dealer", "id": "id", "time": "at"}
+    fields = {f"f{number}": "long" for number in range(900)}
+    client.apply({"sources": [source | {"watermark": "caught_up", "optional": "*", "fields": fields}]})
+
+    client.ingest("sparse", pd.DataFrame({"dealer": range(25_000), "id": 1, "at": AT, "f1": 3}))
+
+    (last,) = client.post("/v1/history", {"entity": 24_999, "target": "sparse"})["rows"]
+    assert last["values"]["f1"] == 3

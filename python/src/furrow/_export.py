@@ -20,6 +20,8 @@ from furrow._parts import (
     has_boosting,
     has_fine_categories,
     libraries,
+    parse_columns,
+    parts,
     require_dense,
     require_doubles,
     require_faithful,
@@ -33,7 +35,15 @@ from furrow._precision import (
     truncate_categories,
 )
 from furrow._scalers import scalers
-from furrow._short import as_floats, require_followed, round_columns, short_columns, traced, widened_integers
+from furrow._short import (
+    as_floats,
+    require_exact,
+    require_followed,
+    round_columns,
+    short_columns,
+    traced,
+    widened_integers,
+)
 
 _OPSET = OPSETS[""]
 _CLASSIFIER_OUTPUT = {"output": "probabilities", "index": 1}
@@ -119,6 +129,7 @@ def _graph(model: Any, width: int, margins: bool = False) -> Any:
     from sklearn.pipeline import make_pipeline
 
     *before, last = _steps(model)
+    require_exact(_before_exact_comparison(_steps(model)))
     if has_boosting(model):
         graph = _around_boosting(model, width)
         if margins:
@@ -150,6 +161,17 @@ def _graph(model: Any, width: int, margins: bool = False) -> Any:
             compare_in_doubles(graph, histogram_splits(last))
     refuse_fractions(graph)
     return graph
+
+
+def _before_exact_comparison(steps: list[Any]) -> list[Any]:
+    """The steps up to the last that compares doubles. Other trees first round to 32 bits."""
+    ends = [
+        place + 1
+        for place, step in enumerate(steps)
+        if cuts_into_bins(step)
+        or any(hasattr(part, "_predictors") or "lightgbm" in libraries(part) for part in parts(step))
+    ]
+    return steps[: max(ends, default=0)]
 
 
 def _is_sigmoid(estimator: Any) -> bool:
@@ -209,6 +231,7 @@ def _hides_arithmetic(estimator: Any) -> bool:
 def _convert(model: Any, width: int, row_type: type, margins: bool = False) -> Any:
     from skl2onnx import convert_sklearn
     from skl2onnx.common.data_types import DoubleTensorType, FloatTensorType
+    from sklearn.compose import ColumnTransformer
     from sklearn.impute import SimpleImputer
     from sklearn.preprocessing import TargetEncoder
 
@@ -223,6 +246,7 @@ def _convert(model: Any, width: int, row_type: type, margins: bool = False) -> A
         options={type(_steps(model)[-1]): options | {"raw_scores": True}} if margins else options or None,
         target_opset=dict(OPSETS),
         custom_conversion_functions=converters() | trees() | {SimpleImputer: impute} | for_doubles,
+        custom_parsers={ColumnTransformer: parse_columns},
         custom_shape_calculators={TargetEncoder: shape_targets, SimpleImputer: shape_imputed},
     )
 

@@ -86,6 +86,15 @@ def by_position(model: Any) -> Any:
     return placed
 
 
+def parse_columns(scope: Any, model: Any, inputs: list[Any], custom_parsers: Any = None) -> Any:
+    """skl2onnx needs a ColumnTransformer's width before it has worked out what earlier steps give."""
+    from skl2onnx._parse import sklearn_parsers_map
+
+    if len(inputs) == 1 and not inputs[0].type.shape:
+        inputs[0].type.shape = [None, model.n_features_in_]
+    return sklearn_parsers_map[type(model)](scope, model, inputs, custom_parsers=custom_parsers)
+
+
 def require_faithful(model: Any, last: Any) -> None:
     """Refuses what converts to a graph with other scores, on rows that a sample may well lack."""
     for part in parts(model):

@@ -131,3 +131,17 @@ def require_followed(transformers: Any) -> None:
                 f"with trees or bins, a {name} that computes in 32-bit floats would be served with other"
                 " scores; train on the 64-bit floats that training_set gives"
             )
+
+
+def require_exact(transformers: Any) -> None:
+    """A threshold in doubles may be a training value, so even its last bit decides a branch."""
+    for part in parts(transformers):
+        name = type(part).__name__
+        multiplies_once = name == "PolynomialFeatures" and part.powers_.sum(axis=1).max() <= 2
+        if not (
+            name in _FOLLOWED or name == "TargetEncoder" or multiplies_once or hasattr(part, "get_support")
+        ) and hasattr(part, _MARK):
+            raise ValueError(
+                f"before HistGradientBoosting, LightGBM or bins, a {name} would be served with other scores;"
+                " compute its columns as derived features, or use XGBoost or a forest"
+            )

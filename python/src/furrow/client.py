@@ -106,7 +106,7 @@ class Client:
         a row counts once.
         """
         route = path("views", target, "rows") if "@" in target else path("sources", target, "events")
-        receipts = self._send_rows(route, self._rows_for(target, rows), f"Ingest {target}")
+        receipts = self._send_rows(route, *self._rows_for(target, rows), f"Ingest {target}")
         return max((datetime.fromisoformat(receipt["accepted_at"]) for receipt in receipts), default=None)
 
     def load(
@@ -554,7 +554,7 @@ class Client:
         return int(self.post("/v1/upgrade/finish", {})["level"])
 
     def _batch(self, begin: Json, rows: Table, options: Json) -> LoadReport:
-        table = self._rows_for(begin["target"], rows)
+        table, per_request = self._rows_for(begin["target"], rows)
         if not table.num_rows and begin["kind"] != "patch" and not options["allow_empty"]:
             raise FurrowError(
                 "refused", "there are no rows; to declare the range empty, pass allow_empty=True"
@@ -563,7 +563,7 @@ class Client:
         load = path("loads", self.post(path("loads"), begin)["id"])
         published = False
         try:
-            self._send_rows(load + "/rows", table, f"Load {begin['target']}")
+            self._send_rows(load + "/rows", table, per_request, f"Load {begin['target']}")
             report = parse(LoadReport, self._cluster.post(load + "/publish", options, wait=_LONG_WAIT))
             published = not options.get("dry_run")
             return report
@@ -573,7 +573,8 @@ class Client:
                 with suppress(FurrowError):
                     self._cluster.post(load + "/abandon", {}, retry_for=0)
 
-    def _rows_for(self, target: str, rows: Table) -> pa.Table:
+    def _rows_for(self, target: str, rows: Table) -> tuple[pa.Table, int]:
+        """Also how many fit a request. A node makes room for every declared column, given or not."""
         described = self.get(path("tables", target))
         schema, omissible = described["schema"], described["omissible"]
         keys = filter(None, [*schema.get("key_parts", [schema["entity_column"]]), schema.get("id_column")])
@@ -581,11 +582,11 @@ class Client:
         types = times | _types(schema["fields"]) | dict.fromkeys(keys, "string")
         flat = flatten(rows, types, schema.get("paths", {}), omissible["optional"] + omissible["awaited"])
         require_intact(flat.declared(), types)
-        return flat.nested()
+        return flat.nested(), max(1, _CELLS_PER_REQUEST // max(len(types), len(flat.columns)))
 
-    def _send_rows(self, route: str, table: pa.Table, label: str) -> list[Json]:
+    def _send_rows(self, route: str, table: pa.Table, per_request: int, label: str) -> list[Json]:
         receipts = []
-        for start, piece in pieces(table, max(1, _CELLS_PER_REQUEST // max(1, table.num_columns)), label):
+        for start, piece in pieces(table, per_request, label):
             with _rows_from(start):
                 receipts.append(self._cluster.write(route, piece))
         if ignored := {name for receipt in receipts for name in receipt.get("undeclared_fields", ())}:

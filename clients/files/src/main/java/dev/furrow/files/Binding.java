@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -42,7 +43,8 @@ record Binding(List<Column> columns, List<String> ignored, List<String> absent, 
 
   /** The columns that the folders of a file without a header give. */
   static FlatColumns folders(InputFile file, RowReader reader) {
-    return flat(List.of(), file, reader).requireNoNamesake(file.partition().keySet(), _ -> false);
+    return flat(List.of(), file, reader)
+        .requireUnambiguous(file.partition().keySet(), _ -> false, (_, _) -> false);
   }
 
   private static FlatColumns flat(List<String> header, InputFile file, RowReader reader) {
@@ -55,20 +57,28 @@ record Binding(List<Column> columns, List<String> ignored, List<String> absent, 
 
   /**
    * @param mayBeNested whether the column at a position may hold objects
+   * @param hasMember whether those have a member of a name
    */
   static Binding of(
-      List<String> header, IntPredicate mayBeNested, InputFile file, RowReader reader) {
+      List<String> header,
+      IntPredicate mayBeNested,
+      BiPredicate<Integer, String> hasMember,
+      InputFile file,
+      RowReader reader) {
     Map<String, Boolean> isNested = new HashMap<>();
     FlatColumns flat =
         flat(header, file, reader)
-            .requireNoNamesake(
+            .requireUnambiguous(
                 withFolders(header, file),
                 name ->
                     isNested.computeIfAbsent(
                         name,
                         _ ->
                             ColumnNames.has(header, name)
-                                && mayBeNested.test(ColumnNames.find(header, name))));
+                                && mayBeNested.test(ColumnNames.find(header, name))),
+                (name, member) ->
+                    ColumnNames.has(header, name)
+                        && hasMember.test(ColumnNames.find(header, name), member));
     List<Column> columns = new ArrayList<>();
     for (Cell cell : reader.cells()) {
       String name = flat.nameOf(cell.name());

@@ -47,7 +47,11 @@ final class CsvColumns implements UntypedColumns {
       layout = CsvLayout.find(file, options, names -> Binding.required(names, file, reader));
       binding =
           Binding.of(
-              layout.header(), column -> layout.mayBeNested(file, options, column), file, reader);
+              layout.header(),
+              column -> layout.mayBeNested(file, options, column),
+              (column, member) -> layout.hasMember(file, options, column, member),
+              file,
+              reader);
       stated = layout.decimalMark(file, options, binding.numbers());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,18 @@ record CsvLayout(char separator, boolean padded, long headerLine, List<String> h
                       || nulls.hasText(text)
                       || text.startsWith("{")
                       || text.startsWith("Row("));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether an object in a column's first rows has a member of that name. */
+  boolean hasMember(InputFile file, CsvOptions options, int column, String member) {
+    try (CsvRecords records = rows(file, options)) {
+      return firstRecords(records, SAMPLE_RECORDS).stream()
+          .filter(record -> record.getFieldCount() == header.size())
+          .map(record -> record.getField(column))
+          .anyMatch(Pattern.compile("\\b" + member + "['\"]?\\s*[:=]").asPredicate());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -25,7 +25,11 @@ final class CsvRowFile extends RowFile {
     layout = CsvLayout.find(file, options, names -> Binding.required(names, file, reader));
     binding =
         Binding.of(
-            layout.header(), column -> layout.mayBeNested(file, options, column), file, reader);
+            layout.header(),
+            column -> layout.mayBeNested(file, options, column),
+            (column, member) -> layout.hasMember(file, options, column, member),
+            file,
+            reader);
     columns = binding.columns().toArray(Binding.Column[]::new);
     useFoldersWhereAbsent(binding.names(), binding::hasColumn);
     numerals =

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows from Parquet, which DuckDB decodes a chunk at a time. */
 final class ParquetRowFile extends RowFile {
-  private static final Pattern FLAG_MEMBER = Pattern.compile("\\b__?deleted\\b");
-
   private final Duck duck = new Duck();
   private final Binding binding;
   private final ParquetColumn[] columns;
@@ -34,15 +32,14 @@ final class ParquetRowFile extends RowFile {
       ParquetSource source = new ParquetSource(duck, file);
       String relation = source.relation();
       List<Duck.Column> header = duck.columns(relation);
-      binding = Binding.of(source.names(), _ -> true, file, reader);
-      binding
-          .names()
-          .requireNoFlagInside(
-              name ->
-                  ColumnNames.has(source.names(), name)
-                      && FLAG_MEMBER
-                          .matcher(header.get(ColumnNames.find(source.names(), name)).type())
-                          .find());
+      binding =
+          Binding.of(
+              source.names(),
+              _ -> true,
+              (column, member) ->
+                  Pattern.compile("\\b" + member + "\\b").matcher(header.get(column).type()).find(),
+              file,
+              reader);
       useFoldersWhereAbsent(binding.names(), binding::hasColumn);
       columns =
           binding.columns().stream()

@@ -41,7 +41,13 @@ final class RowConverter {
     reader = isImport ? RowReader.forImport(table) : new RowReader(table);
     List<String> names = List.of(frame.fieldNames());
     Predicate<String> isGiven = column -> indexOf(column, names) >= 0;
-    FlatColumns flat = new FlatColumns(table, isGiven).requireNoNamesake(names, isGiven);
+    FlatColumns flat =
+        new FlatColumns(table, isGiven)
+            .requireUnambiguous(
+                names,
+                isGiven,
+                (column, member) ->
+                    hasMember(frame.fields()[indexOf(column, names)].dataType(), member));
     ignored = new ArrayList<>(names);
     for (Cell cell : reader.cells()) {
       int index = indexOf(flat.nameOf(cell.name()), names);
@@ -60,6 +66,13 @@ final class RowConverter {
             .filter(Objects::nonNull)
             .map(column -> indexOf(flat.nameOf(column), names))
             .toList();
+  }
+
+  private static boolean hasMember(DataType type, String name) {
+    return type instanceof StructType struct
+        && Stream.of(struct.fields())
+            .anyMatch(
+                field -> field.name().equalsIgnoreCase(name) || hasMember(field.dataType(), name));
   }
 
   /** The frame's columns that tell one row from another; first the entity's. */

@@ -13,6 +13,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.Json;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -103,6 +104,20 @@ class SparkWriterTest {
     assertThat(load.at("/report/added").asInt()).isEqualTo(ROWS);
     assertThat(debtOf(ROWS - 1)).hasToString("5999.99");
     assertThat(debtOf(2 * ROWS - 1000).isNull()).isTrue();
+  }
+
+  @Test
+  void aFlagInAStructBesideFlattenedColumnsIsRefused() {
+    TableSchema table =
+        Json.MAPPER
+            .treeToValue(client.get("/v1/tables/bureau@v1").get("schema"), TableSchema.class)
+            .withPaths(Map.of("debt", "payload.debt"));
+    StructType frame =
+        StructType.fromDDL(
+            "borrower long, `payload.debt` double, band string, at timestamp, payload struct<__deleted: boolean>");
+
+    assertThatThrownBy(() -> new RowConverter(table, false, frame))
+        .hasMessageContaining("payload may mark deletions");
   }
 
   @Test

@@ -141,7 +141,9 @@ class ProtocolsTest {
         {"feature_view_name": "%s", "df": {"borrower": [51], "x": [1e19], "event_timestamp": ["%s"], "created": ["2026-01-01T00:00:00"]}}""";
     String lookup = "{\"features\": [\"dated:x\"], \"entities\": {\"borrower\": [51]}}";
 
-    post("/write-to-online-store", write.formatted("dated", RECENT)).orThrow();
+    String dated = write.formatted("dated", RECENT);
+    assertThat(post("/write-to-online-store", dated).status()).isEqualTo(400);
+    post("/write-to-online-store", dated.replace("\"2026-01-01T00:00:00\"", "null")).orThrow();
     JsonNode column = post("/get-online-features", lookup).json().at("/results/1");
     int status = post("/write-to-online-store", write.formatted("opened", RECENT)).status();
 

@@ -1,13 +1,13 @@
 package dev.furrow.core.rows;
 
 import dev.furrow.core.FurrowException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,15 +18,12 @@ import java.util.stream.Stream;
  * records do, or else under their names.
  */
 public final class FlatColumns {
-  private static final List<String> OTHER_SEPARATORS = List.of("_", "__", "/");
-
   private final Map<String, String> paths;
   private final Set<String> declared;
   private final Predicate<String> isGiven;
   private final Map<String, String> atPaths = new HashMap<>();
   private final Map<String, String> flags = new HashMap<>();
-  private final List<String> objects = new ArrayList<>();
-  private final List<String> unreadFlags = new ArrayList<>();
+  private final Set<DeletionSign> signs;
 
   public FlatColumns(TableSchema table, Predicate<String> isGiven) {
     this.isGiven = isGiven;
@@ -44,36 +41,16 @@ public final class FlatColumns {
           });
     }
     int rowDepth = table.stepsToRow().size();
-    paths.values().stream()
-        .map(TableSchema::stepsOf)
-        .flatMap(steps -> IntStream.range(1, steps.size()).mapToObj(end -> steps.subList(0, end)))
-        .distinct()
-        .forEach(object -> findFlags(object, object.size() <= rowDepth));
-  }
-
-  /** Looks wherever a record may have a sign of a deletion. */
-  private void findFlags(List<String> object, boolean holdsRow) {
-    objects.add(String.join(".", object));
-    String inside = String.join(".", object) + ".";
-    for (String flag : List.of(RowReader.DELETED, RowReader.DELETED_UPSTREAM)) {
-      if (isGivenUndeclared(inside + flag)) {
-        boolean isRead = holdsRow && !declared.contains(flag) && !isGiven.test(nameOf(flag));
-        if (isRead) {
-          flags.put(flag, inside + flag);
-        } else {
-          unreadFlags.add(inside + flag);
-        }
+    signs = DeletionSign.allOf(table);
+    for (DeletionSign sign : signs) {
+      String column = String.join(".", sign.steps());
+      if (!sign.isOperation()
+          && sign.object().size() <= rowDepth
+          && isGivenUndeclared(column)
+          && !declared.contains(sign.name())
+          && !isGiven.test(nameOf(sign.name()))) {
+        flags.put(sign.name(), column);
       }
-      OTHER_SEPARATORS.stream()
-          .map(separator -> String.join(separator, object) + separator + flag)
-          .filter(this::isGivenUndeclared)
-          .forEach(unreadFlags::add);
-    }
-    String operation = inside.replaceFirst("after\\.$", "op");
-    if (object.get(object.size() - 1).equals("after")
-        && isGivenUndeclared(operation)
-        && atPaths.values().stream().anyMatch(path -> path.startsWith(inside))) {
-      unreadFlags.add(operation);
     }
   }
 
@@ -98,11 +75,11 @@ public final class FlatColumns {
    *
    * @param names all of the input's columns
    * @param isNested whether the input has a column of that name that may hold objects
+   * @param hasMember whether a column's objects have a member of that name, at any depth
    */
-  public FlatColumns requireNoNamesake(Collection<String> names, Predicate<String> isNested) {
-    if (!unreadFlags.isEmpty()) {
-      throw unreadFlag(unreadFlags.get(0));
-    }
+  public FlatColumns requireUnambiguous(
+      Collection<String> names, Predicate<String> isNested, BiPredicate<String, String> hasMember) {
+    signs.forEach(this::requireReadIfFlattened);
     List<String> flattened =
         atPaths.keySet().stream().filter(isGiven.negate()).map(this::nameOf).sorted().toList();
     paths.forEach(
@@ -115,22 +92,32 @@ public final class FlatColumns {
             }
           }
         });
+    signs.forEach(sign -> requireNotInside(sign, hasMember));
     return this;
   }
 
-  /** Refuses an object that was left whole beside the flattened columns, if it has a flag. */
-  public void requireNoFlagInside(Predicate<String> holdsFlag) {
-    for (String object : objects) {
-      if (isGivenUndeclared(object) && holdsFlag.test(object)) {
-        throw unreadFlag(object);
-      }
-    }
+  private void requireReadIfFlattened(DeletionSign sign) {
+    refuseAny(
+        Stream.concat(Stream.of(sign.steps()), sign.flattened().stream())
+            .map(steps -> String.join(".", steps))
+            .filter(column -> isGivenUndeclared(column) && !flags.containsValue(column)));
   }
 
-  private static FurrowException unreadFlag(String column) {
-    return FurrowException.badInput(
-        "the column %s may mark deletions, and is not read; drop it, and mark them in a column _deleted"
-            .formatted(column));
+  /** An object that was left whole beside the flattened columns is never read. */
+  private void requireNotInside(DeletionSign sign, BiPredicate<String, String> hasMember) {
+    refuseAny(
+        IntStream.rangeClosed(1, sign.object().size())
+            .mapToObj(end -> String.join(".", sign.object().subList(0, end)))
+            .filter(column -> isGivenUndeclared(column) && hasMember.test(column, sign.name())));
+  }
+
+  private static void refuseAny(Stream<String> unreadSigns) {
+    unreadSigns
+        .findFirst()
+        .ifPresent(
+            column -> {
+              throw FurrowException.badInput(DeletionSign.unread(column));
+            });
   }
 
   private void requireFlat(String column, List<String> steps, Predicate<String> isNested) {
@@ -164,7 +151,7 @@ public final class FlatColumns {
                         && name.regionMatches(true, 0, object, 0, object.length())
                         && !declared.contains(name));
     Stream<String> joined =
-        OTHER_SEPARATORS.stream()
+        DeletionSign.SEPARATORS.stream()
             .map(separator -> String.join(separator, steps))
             .filter(name -> !declared.contains(name) && isGiven.test(name));
     Stream.concat(Stream.concat(joined, flattened.stream()), siblings)

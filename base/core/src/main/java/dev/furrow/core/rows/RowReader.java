@@ -258,13 +258,8 @@ public final class RowReader {
                 fieldOf(cell),
                 // A null in place of the whole row says nothing of its key.
                 scope == Scope.ENTITY ? rowDepth : 0));
-    if (takesFlags() && schema.paths() != null) {
-      schema
-          .columns()
-          .map(schema::stepsTo)
-          .flatMap(steps -> IntStream.range(1, steps.size()).mapToObj(end -> steps.subList(0, end)))
-          .distinct()
-          .forEach(object -> addFlagsOf(object, record));
+    if (takesFlags()) {
+      DeletionSign.allOf(schema).forEach(sign -> watchFor(sign, record));
     }
     return record;
   }
@@ -273,30 +268,34 @@ public final class RowReader {
    * A flag counts in each object that holds the whole row. In any other, nobody knows what it
    * deletes.
    */
-  private void addFlagsOf(List<String> object, Member record) {
-    if (object.size() <= rowDepth) {
-      Stream.of(DELETED, DELETED_UPSTREAM)
-          .filter(flag -> schema.columns().noneMatch(flag::equals))
-          .forEach(flag -> place(requireNonNull(cells.get(flag)), object, record));
-    } else {
+  private void watchFor(DeletionSign sign, Member record) {
+    if (sign.isOperation()) {
+      record.add(
+          sign.steps(),
+          new Cell(sign.name(), new Converter.Word(this::takeOperation), null),
+          -1,
+          0);
+    } else if (sign.object().size() <= rowDepth) {
+      if (schema.columns().noneMatch(sign.name()::equals)) {
+        record.add(sign.steps(), requireNonNull(cells.get(sign.name())), -1, 0);
+      }
+    } else if (sign.name().equals(DELETED_UPSTREAM)) {
       String stray =
-          "`%s.__deleted` is true, but some of the row's columns lie elsewhere"
-              .formatted(String.join(".", object));
-      Converter flag =
-          new Converter.Flag(isSet -> unclearDeletion = isSet != 0 ? stray : unclearDeletion);
-      place(new Cell(DELETED_UPSTREAM, flag, null), object, record);
+          "`%s` is true, but some of the row's columns lie elsewhere"
+              .formatted(String.join(".", sign.steps()));
+      record.add(sign.steps(), new Cell(sign.name(), refusingIfSet(stray), null), -1, 0);
     }
-    int last = object.size() - 1;
-    if (object.get(last).equals("after")) {
-      place(
-          new Cell("op", new Converter.Word(this::takeOperation), null),
-          object.subList(0, last),
-          record);
+    for (List<String> place : sign.flattened()) {
+      Converter unread =
+          sign.isOperation()
+              ? new Converter.Word(this::takeOperation)
+              : refusingIfSet(DeletionSign.unread(String.join(".", place)));
+      record.add(place, new Cell(place.get(place.size() - 1), unread, null), -1, 0);
     }
   }
 
-  private static void place(Cell flag, List<String> object, Member record) {
-    record.add(Stream.concat(object.stream(), Stream.of(flag.name())).toList(), flag, -1, 0);
+  private Converter refusingIfSet(String cause) {
+    return new Converter.Flag(isSet -> unclearDeletion = isSet != 0 ? cause : unclearDeletion);
   }
 
   /** What Debezium's envelope says beside the row. */

@@ -68,15 +68,12 @@ public final class FeastPush implements RouteGroup {
       TableSchema table, Map<String, List<JsonNode>> df) {
     FlatColumns flat =
         new FlatColumns(table, df::containsKey)
-            .requireNoNamesake(
+            .requireUnambiguous(
                 df.keySet(),
-                name -> df.getOrDefault(name, List.of()).stream().anyMatch(JsonNode::isObject));
-    flat.requireNoFlagInside(
-        name ->
-            df.getOrDefault(name, List.of()).stream()
-                .anyMatch(
-                    object ->
-                        object.has(RowReader.DELETED) || object.has(RowReader.DELETED_UPSTREAM)));
+                name -> df.getOrDefault(name, List.of()).stream().anyMatch(JsonNode::isObject),
+                (name, member) ->
+                    df.getOrDefault(name, List.of()).stream()
+                        .anyMatch(value -> value.findValue(member) != null));
     List<String> moved = flat.moved();
     Map<String, List<JsonNode>> columns = new LinkedHashMap<>(df);
     moved.forEach(name -> columns.remove(flat.nameOf(name)));
@@ -94,9 +91,10 @@ public final class FeastPush implements RouteGroup {
         .allMatch(value -> value.isString() && CLIENTS_TIME.matcher(value.asString()).matches())) {
       return;
     }
-    if (!given.isEmpty() && table.indexOf(CREATED) >= 0) {
+    FlatColumns flat = new FlatColumns(table, df::containsKey);
+    if (!given.isEmpty() && table.columns().map(flat::nameOf).anyMatch(CREATED::equals)) {
       throw FurrowException.badInput(
-          "the column `created` may be the one that Feast's client adds, and not the table's field; give the field's times a zone, or send the rows to /push");
+          "the column `created` may be the one that Feast's client adds, and not the table's; give its times a zone, or send the rows to /push");
     }
     df.remove(CREATED);
   }

@@ -284,18 +284,23 @@ public final class Reading implements RouteGroup {
   private long lag(Read read, Feeds.Lag feeds, long eventTime, long asOf) {
     long lag = CatalogFreshness.lag(timeline, asOf, feeds.micros());
     if (read.refusesLag() && lag > CatalogFreshness.STRICT_LAG) {
-      throw stale(feeds, read.store());
+      throw stale(timeline, feeds, read.store(), asOf);
     }
     return Math.max(0, Math.max(lag, feeds.late()) - Math.max(0, asOf - eventTime));
   }
 
-  private FurrowException stale(Feeds.Lag feeds, ShardStore store) {
+  static FurrowException stale(Timeline timeline, Feeds.Lag feeds, ShardStore store, long asOf) {
     String advice = "; /v1/read answers despite lag, and says how much";
+    // Under a crowd, the instant grows old while the request waits on a healthy copy.
+    String cause =
+        CatalogFreshness.isCurrent(timeline, store, 0)
+            ? Instants.explainAge(timeline, store, asOf)
+            : "this copy is not known to be current";
     return feeds.micros() > CatalogFreshness.STRICT_LAG
             && (CatalogFreshness.isCurrent(timeline, store, 0)
                 || CatalogFreshness.awaitsElection(timeline, store))
         ? new FurrowException(ErrorCode.STALE, feeds.describe() + advice).onEveryNode()
-        : new FurrowException(ErrorCode.STALE, "this copy is not known to be current" + advice);
+        : new FurrowException(ErrorCode.STALE, cause + advice);
   }
 
   private Gatherer.Ask choose(ShardStore store, Order order) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.Times;
+import dev.furrow.server.models.Feeds;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.lang.reflect.InvocationHandler;
@@ -34,6 +35,14 @@ class SlowScoreTest {
         .hasMessageContaining("lack acknowledged writes");
     assertThat(Instants.explainAge(timeline, copyAt(ago(3)), ago(4)))
         .isEqualTo("this copy is 3s behind");
+  }
+
+  @Test
+  void aLookupThatWaitedOnACurrentCopyDoesNotBlameIt() {
+    assertThat(Reading.stale(timeline, Feeds.Lag.NONE, copyAt(ago(0)), ago(6)))
+        .hasMessageContaining("took too long");
+    assertThat(Reading.stale(timeline, Feeds.Lag.NONE, copyAt(ago(6)), ago(6)))
+        .hasMessageContaining("not known to be current");
   }
 
   private static long ago(int seconds) {

@@ -247,8 +247,72 @@ class EveryWayInTest {
             Map.of("__deleted", true));
 
     assertThatThrownBy(() -> send(table, file)).hasMessageContaining("deal may mark deletions");
+    SequencedMap<String, Object> printed = new LinkedHashMap<>(row);
+    printed.put("deal", "{'__deleted': 'true'}");
+    assertThatThrownBy(() -> send(Way.CSV, table, printed))
+        .hasMessageContaining("deal may mark deletions");
     assertThatThrownBy(() -> send(Way.PUSH, table, new LinkedHashMap<>(row)))
         .hasMessageContaining("deal may mark deletions");
+  }
+
+  @Test
+  void noWayStoresADeletionAsARow() throws Exception {
+    client.apply(
+        Map.of(
+            "changes.yaml",
+            "sources: [{name: changes, team: t, entity: dealer, id: id, time: at, watermark: caught_up, optional: '*', fields: {loan: {type: long, path: after.loan}}}]"));
+    List<Map<String, Object>> signs =
+        List.of(
+            Map.of("op", "d"), Map.of("after___deleted", true), Map.of("after.__deleted", true));
+    List<String> stored = new ArrayList<>();
+    for (Way way : Way.values()) {
+      for (Map<String, Object> sign : way.isTopic() ? List.<Map<String, Object>>of() : signs) {
+        SequencedMap<String, Object> row =
+            new LinkedHashMap<>(Map.of("dealer", ++lastKey, "id", 1L, "at", AT));
+        row.putAll(way.isFlat() ? Map.of("loan", 5L) : Map.of("after", Map.of("loan", 5L)));
+        row.putAll(sign);
+        try {
+          send(way, "changes", row);
+          stored.add(way + " " + sign);
+        } catch (FurrowException e) {
+          assertThat(e).as("%s %s", way, sign).hasMessageContaining("deletion");
+        }
+      }
+    }
+    assertThat(stored).isEmpty();
+  }
+
+  @Test
+  void aCreatedThatTheTableReadsIsNeverDropped() {
+    Map.of(
+            "timed",
+            "time: created, fields: {n: long}",
+            "pathed",
+            "time: at, fields: {n: long, opened: {type: timestamp, path: created}}")
+        .forEach(
+            (name, columns) -> {
+              client.apply(
+                  Map.of(
+                      "created.yaml",
+                      "sources: [{name: %s, team: t, entity: dealer, id: id, watermark: caught_up, optional: '*', %s}]"
+                          .formatted(name, columns)));
+              Object df =
+                  Map.of(
+                      "dealer",
+                      List.of(1),
+                      "id",
+                      List.of(1),
+                      "n",
+                      List.of(1),
+                      "event_timestamp",
+                      List.of(AT),
+                      "created",
+                      List.of("2026-02-25T10:00:00"));
+              byte[] write = Json.bytes(Map.of("feature_view_name", name, "df", df));
+
+              assertThatThrownBy(() -> post("/write-to-online-store", write), name)
+                  .hasMessageContaining("may be the one that Feast's client adds");
+            });
   }
 
   @Test
