@@ -324,8 +324,8 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [607](bugs/607-feast-client.md) | Feast's own client |
 | [608](bugs/608-yaml-changes-expressions.md) | YAML changed expressions |
 | [609](bugs/609-stray-quotes.md) | Two stray quotes swallowed rows |
-| [610](bugs/610-redated-row.md) | A change feed's event counted twice once its time was updated |
 | [610](bugs/610-doubled-by-release-030.md) | Events that release 0.3.0 counted twice stayed so after the upgrade |
+| [610](bugs/610-redated-row.md) | A change feed's event counted twice once its time was updated |
 | [610](bugs/610-row-given-to-another-entity.md) | A change feed's update gave a row to another entity, and the first kept it |
 | [611](bugs/611-mistaken-time-units.md) | Seconds under `time_unit: ms` landed in 1970 |
 | [612](bugs/612-nulls-of-exports.md) | An export's nulls were stored as text |
@@ -501,7 +501,7 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [1052](bugs/1052-redated-row-took-its-neighbour.md) | Re-dating a view's row took its neighbour away |
 | [1053](bugs/1053-partition-folder-lost-its-path.md) | A partition folder named by a path was dropped |
 | [1054](bugs/1054-time-unit-ignored-the-tables-zone.md) | `--time-unit` ignored the table's zone |
-| [1055](bugs/1055-unlinked-row-counts-for-good.md) | A row whose entity is set to null counts for good |
+| [1055](bugs/1055-unlinked-row-counts-for-good.md) | A row whose entity is set to null counted for good |
 | [1056](bugs/1056-dry-run-without-a-length.md) | A dry run without a length really rolled back |
 | [1057](bugs/1057-second-snapshot-loses-deletions.md) | A second snapshot loses deletions |
 | [1058](bugs/1058-history-gone-for-a-namesake.md) | A borrower's history was gone for a merchant's erasure |
@@ -530,7 +530,7 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [1111](bugs/1111-explanation-passes-its-window.md) | An explanation listed rows past its window's end |
 | [1112](bugs/1112-ago-hides-another-partition.md) | A feature's ago hid another partition's lag |
 | [1113](bugs/1113-mended-producer-ends-the-mark.md) | A misspelt field's mark ends before its rows are mended |
-| [1114](bugs/1114-mended-source-has-six-days.md) | A week has six midnights once its source is declared batch |
+| [1114](bugs/1114-mended-source-has-six-days.md) | A week had six midnights once its source was declared batch |
 | [1120](bugs/1120-ready-on-a-full-disk.md) | A node that could store nothing passed `/ready` |
 | [1130](bugs/1130-flapping-node-excuses-a-dead-feed.md) | While one node kept failing, a monitor passed a version that refused everything |
 | [1131](bugs/1131-outage-blames-sound-versions.md) | The lag after an outage still counted against sound versions |
@@ -545,3 +545,23 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [1161](bugs/1161-load-never-ends-a-views-mark.md) | A load never ended the mark of a view's row that was dated back |
 | [1162](bugs/1162-load-ahead-of-its-stream-stays-marked.md) | The guide's cure left a missed change marked |
 | [1170](bugs/1170-one-lookup-of-texts-is-a-crowd.md) | One Feast lookup of texts got 429 on an idle cluster |
+| [1200](bugs/1200-refused-retry-denies-a-stored-write.md) | The refusal of a retry denied a write that was stored |
+| [1210](bugs/1210-return-before-the-upgrade-dated-back.md) | A row that returned before the upgrade went missing when dated back |
+| [1211](bugs/1211-dated-back-before-the-upgrade.md) | A row that was dated back under 0.4.0 keeps its old value |
+| [1212](bugs/1212-last-bits-before-thresholds.md) | A model was accepted, and served with other scores |
+| [1213](bugs/1213-unread-signs-of-deletion.md) | Deletions were still stored as rows |
+| [1214](bugs/1214-created-as-time-or-path.md) | `created` was dropped if it was the time column or a path |
+| [1215](bugs/1215-pieces-of-a-wide-table.md) | Python's pieces were too large for a wide table |
+| [1216](bugs/1216-returned-row-dated-back.md) | A returned row that was dated back went missing |
+| [1250](bugs/1250-untimed-deletion-of-an-entity.md) | An entity's untimed deletion takes a later row in a grown topic |
+| [1260](bugs/1260-four-tests-were-loosened.md) | Four tests were looser than before |
+| [1261](bugs/1261-old-source-cannot-become-a-change-feed.md) | With an archive, an old source could not gain `fixed_entity` |
+| [1270](bugs/1270-older-features-count-days-in-utc.md) | Features from before 0.5.0 went on counting days in UTC |
+| [1271](bugs/1271-summary-of-other-rows.md) | One copy's wrong row could reach every copy's scores |
+| [1290](bugs/1290-crashed-jobs-end-the-next-node.md) | What had ended one node ended the next |
+| [1291](bugs/1291-hung-leader-keeps-the-lead.md) | A leader whose thread hung kept the lead |
+| [1292](bugs/1292-many-backlogs-fill-the-heap.md) | Many topics' backlogs filled the heap together |
+| [1293](bugs/1293-protobuf-imports-fill-the-heap.md) | One Protobuf schema's imports filled the heap |
+| [1294](bugs/1294-lost-donor-fails-a-sound-node.md) | A donor's death made a sound node report a failing disk |
+| [1300](bugs/1300-drift-by-chance-in-a-small-holdout.md) | A feature that is mostly zero drifted by chance in a small holdout |
+| [1301](bugs/1301-test-of-cores-fails-now-and-then.md) | `WorkersTest` failed now and then |

@@ -29,8 +29,21 @@ Its checker was wrong in three places, by this release's rules. A second reader 
 | `furrow faults local --erasures --seed 36` | No verdict: ended for time at fault 17 of 30 |
 | Two fuzzers of values, 7710 to 7721 and 7730 | Passed |
 
+A third tester (a model) recorded 1.53 M calls to `52812c8f`, mostly with two clusters on eight cores. No row was lost and no value wrong. It judged about 70 promises, and not zones, overload, a recovery from one disk, upgrades, S3, change feeds or sign-on.
+It caught 33 planted lies. Its checker is looser in one place: under `keyed_by_entity` it judges a partition's own lag by missing records, since `lag_ms` includes the others'.
+
+| Seed | Verdict |
+|---|---|
+| 12001 to 12003, 12006, 12008, 12009 | Passed, with gray links, a wild clock, partitions, drains, erasures, and splits under power cuts |
+| 12004, 12005 | Failed by errors in the checker. Both records passed once those were corrected. |
+| 12007, with hung, full and failing disks | Failed 147 checks of marks, since the checker did not know that rule of `lag_ms`. It was not judged again. |
+| `furrow faults local --archive --seed 51 --faults 9` | Failed: `nightly` and the last scrub timed out |
+| `--erasures --seed 12010`, five faults at a light load | Failed: `nightly` timed out |
+| `--governance --seed 12011`, likewise | Passed |
+
 On a machine overloaded over fivefold, `e3ed8ea3` failed `ShortMixTest` and `RollingUpgradeTest` for pauses and refusals, and the latter also for a `nightly` that took minutes.
 It failed `WideWorkloadTest` because `GapCheck` held a gap's first close against its second opening. That record passed once the check was corrected.
+Under a like load, `168ab84a` failed `ShortMixTest` for eight scores that lagged over 5 s in a kill, and `RollingUpgradeTest` for `nightly`.
 
 The last check of 0.4.0, on `3d227975`, failed in all three runs. None reported a wrong value.
 
@@ -42,7 +55,7 @@ The last check of 0.4.0, on `3d227975`, failed in all three runs. None reported 
 
 ## Upgrading
 
-0.4.0's own `furrow faults local --nodes 3 --kinds UPGRADE --faults 6 --ease 3 --ballast 0 --seed 9201` passed, with `6f7e7e75` as the next build, and seed 9202 with `f8ac3279`.
+0.4.0's own `furrow faults local --nodes 3 --kinds UPGRADE --faults 6 --ease 3 --ballast 0 --seed 9201` passed, with `6f7e7e75` as the next build, seed 9202 with `f8ac3279`, and seed 9203 with `52812c8f`.
 
 ## What the fixes cost
 
@@ -54,3 +67,10 @@ The last check of 0.4.0, on `3d227975`, failed in all three runs. None reported 
 | `07aa17bd` | 2,722, 2,580, 2,402 | 4.8, 21, 126 |
 
 The median is 5% lower, and the ranges overlap.
+
+`furrow bench --borrowers 20000 --rate 10000 --warmup 40s --ramp 30s --duration 25s --node-cores 6 --node-memory 12`, by turns. The first pair had a busy host. The median is a third lower.
+
+| Build | Requests per CPU-second | p99, ms |
+|---|---|---|
+| `3db9f89a` | 2,561, 3,713, 3,638 | 56, 6.3, 6.7 |
+| `52812c8f` | 2,213, 2,467, 2,450 | 6.5, 7.9, 6.7 |
