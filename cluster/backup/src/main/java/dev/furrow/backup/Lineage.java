@@ -5,6 +5,7 @@ import static dev.furrow.backup.BackupObjects.unlessLost;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.registry.LastingChanges;
 import dev.furrow.registry.Registry;
@@ -49,6 +50,11 @@ final class Lineage {
 
   /** Null if the cluster has no sound point. A deposed leader's chapter may have begun last. */
   static @Nullable Lineage of(BackupObjects objects) {
+    return of(objects, Times.NEVER);
+  }
+
+  /** The same of the points before a time, whether or not later ones follow them. */
+  static @Nullable Lineage of(BackupObjects objects, long before) {
     long floor = objects.floor();
     List<Chapter> kept =
         objects.chapters().stream()
@@ -58,8 +64,11 @@ final class Lineage {
     Point newest = null;
     long newestListed = 0;
     for (Chapter chapter : kept.reversed()) {
-      if (newest == null || chapter.end() > newest.time()) {
+      if (chapter.start() < before && (newest == null || chapter.end() > newest.time())) {
         for (Point.Id id : objects.pointsOf(chapter).reversed()) {
+          if (id.time() >= before) {
+            continue;
+          }
           newestListed = Math.max(newestListed, id.time());
           if ((newest == null || id.time() > newest.time())
               && unlessLost(() -> objects.point(id)) instanceof Point sound) {
@@ -71,18 +80,30 @@ final class Lineage {
     if (newest == null) {
       return null;
     }
-    long end = newest.time();
+    TimeRange rest = new TimeRange(newest.time() + 1, before);
     boolean hasDamage =
-        newestListed > end || kept.stream().anyMatch(later -> showsPointAfter(end, later, objects));
+        rest.contains(newestListed)
+            || kept.stream().anyMatch(later -> showsPointIn(rest, later, objects));
     return new Lineage(objects, newest, floor, kept, hasDamage);
   }
 
   /** A writer may die before a chapter's first point, but no log is shipped until after it. */
-  private static boolean showsPointAfter(long time, Chapter chapter, BackupObjects objects) {
-    return chapter.start() > time
-        && ((objects.hasLogs(chapter) && objects.pointsOf(chapter).isEmpty())
-            || (unlessLost(() -> objects.pointBefore(chapter)) instanceof Point.Id before
-                && before.time() > time));
+  private static boolean showsPointIn(TimeRange range, Chapter chapter, BackupObjects objects) {
+    if (chapter.start() < range.from()) {
+      return false;
+    } else if (range.contains(chapter.start())
+        && objects.hasLogs(chapter)
+        && objects.pointsOf(chapter).isEmpty()) {
+      return true;
+    }
+    try {
+      return objects.pointBefore(chapter) instanceof Point.Id before
+          && range.contains(before.time());
+    } catch (LostObjectException _) {
+      return unlessLost(() -> objects.point(new Point.Id(chapter, chapter.start())))
+              instanceof Point first
+          && range.contains(first.after());
+    }
   }
 
   /** One that a hold keeps, whatever the floor has become. */

@@ -5,7 +5,6 @@ import static dev.furrow.backup.BackupObjects.unlessLost;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.backup.RestoreOptions;
 import java.util.List;
@@ -50,29 +49,35 @@ final class Lineages {
 
   /** Null if none of its snapshots of the registry can be read. */
   Lineage.@Nullable Newest newestOf(String cluster) {
-    if (of(cluster) instanceof Lineage lineage
-        && unlessLost(lineage::newest) instanceof Lineage.Newest newest) {
-      return newest;
-    }
-    BackupObjects objects = new BackupObjects(store, cluster);
-    for (Chapter chapter : objects.chapters().reversed()) {
-      var catalog = unlessLost(() -> objects.registryAtStartOf(chapter).catalog());
-      if (catalog != null) {
-        return new Lineage.Newest(catalog, false);
-      }
-    }
-    return null;
+    return newestOf(cluster, Times.NEVER);
   }
 
-  /** The last that a cluster recorded before a recovery. Null if that has been pruned. */
-  Lineage.@Nullable Newest beforeRecovery(Catalog recovered, TimeRange lost) {
-    try {
-      return of(recovered.cluster().id()) instanceof Lineage lineage
-          ? lineage.newestBy(lost.to() - 1)
-          : null;
-    } catch (LostObjectException _) {
-      return new Lineage.Newest(recovered, false);
+  /** The same of what it recorded before a time. */
+  Lineage.@Nullable Newest newestOf(String cluster, long before) {
+    BackupObjects objects = new BackupObjects(store, cluster);
+    Lineage lineage = Lineage.of(objects, before);
+    Lineage.Newest newest = lineage == null ? null : unlessLost(lineage::newest);
+    if (newest != null && newest.isWhole()) {
+      return newest;
     }
+    long reached = lineage == null || newest == null ? Times.BEGINNING : lineage.head.time();
+    for (Chapter chapter : objects.chapters().reversed()) {
+      if (reached < chapter.start()
+          && chapter.start() < before
+          && unlessLost(() -> objects.registryAtStartOf(chapter).catalog())
+              instanceof Catalog later) {
+        return new Lineage.Newest(later, false);
+      }
+    }
+    return newest;
+  }
+
+  /** Whether a cluster recorded anything before a time, which has not been pruned. */
+  boolean reachesBack(String cluster, long before) {
+    BackupObjects objects = new BackupObjects(store, cluster);
+    long floor = objects.floor();
+    return floor < before
+        && objects.chapters().stream().anyMatch(one -> one.start() < before && one.end() > floor);
   }
 
   /** The last that a cluster recorded before a time. Null if that is pruned or lost. */

@@ -1,6 +1,7 @@
 package dev.furrow.backup;
 
 import dev.furrow.archive.Archive;
+import dev.furrow.catalog.Catalog;
 import java.time.Duration;
 import java.util.List;
 
@@ -32,8 +33,17 @@ public final class Pruner {
         .toList();
   }
 
-  /** The archive's collector then deletes the files that only the pruned bases named. */
-  public static void prune(Archive archive, String cluster, long now, Duration window) {
+  /**
+   * The archive's collector then deletes the files that only the pruned bases named. Nothing goes
+   * before a recovery is confirmed, since only the old points have its {@link LostWithdrawals}.
+   */
+  public static void prune(Archive archive, Catalog catalog, long now, Duration window) {
+    if (!LostWithdrawals.mayBeOwed(catalog)) {
+      prune(archive, catalog.cluster().id(), now, window);
+    }
+  }
+
+  static void prune(Archive archive, String cluster, long now, Duration window) {
     BackupObjects objects = new BackupObjects(archive.objects(), cluster);
     Lineage lineage = Lineage.of(objects);
     if (lineage == null) {

@@ -6,7 +6,6 @@ import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.TimeRange;
 import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.registry.LastingChanges;
 import java.time.Duration;
@@ -32,43 +31,41 @@ record Sequel(Catalog catalog, @Nullable String doubt) {
     Lineages all = new Lineages(store);
     String self = restored.cluster().id();
     Catalog own = restored;
-    Map<String, Catalog> relatives = new TreeMap<>();
+    Map<String, List<Catalog>> relatives = new TreeMap<>();
+    List<Catalog> served = new ArrayList<>();
     List<String> doubts = new ArrayList<>();
     for (String cluster : all.clusters) {
       if (!cluster.equals(self) && wish.drills().contains(cluster)) {
         continue;
       }
       Lineage.Newest newest = all.newestOf(cluster);
-      if (newest != null) {
-        // A restored cluster keeps the time at which its original was created.
-        if (newest.catalog().cluster().createdAt() != restored.cluster().createdAt()) {
-          continue;
-        } else if (cluster.equals(self)) {
-          own = newest.catalog();
-        } else {
-          relatives.put(cluster, newest.catalog());
-        }
-      }
-      if (newest == null || !newest.isWhole()) {
+      if (newest == null) {
         doubts.add(lostRecordOf(cluster));
+        continue;
       }
-    }
-    List<Catalog> served = new ArrayList<>();
-    // The newest catalog lacks what a later recovery lost, though the archive may have heard of it.
-    for (TimeRange lost : own.cluster().lost()) {
-      if (lost.to() > time && all.beforeRecovery(own, lost) instanceof Lineage.Newest before) {
-        served.add(before.catalog());
-        if (!before.isWhole() && !doubts.contains(lostRecordOf(self))) {
-          doubts.add(lostRecordOf(self));
-        }
+      Catalog last = newest.catalog();
+      // A restored cluster keeps the time at which its original was created.
+      if (last.cluster().createdAt() != restored.cluster().createdAt()) {
+        continue;
+      }
+      boolean isOwn = cluster.equals(self);
+      DeadEnds ends = DeadEnds.of(isOwn ? List.of(last, restored) : List.of(last), time, all);
+      if (isOwn) {
+        own = last;
+        served.addAll(ends.catalogs());
+      } else {
+        relatives.put(cluster, Stream.concat(Stream.of(last), ends.catalogs().stream()).toList());
+      }
+      if (!newest.isWhole() || !ends.areWhole()) {
+        doubts.add(lostRecordOf(cluster));
       }
     }
     for (String cluster : wish.served()) {
       if (!all.clusters.contains(cluster)) {
         throw FurrowException.refused(
             "--served names %s, but the archive has only %s".formatted(cluster, all.clusters));
-      } else if (relatives.remove(cluster) instanceof Catalog relative) {
-        served.add(relative);
+      } else if (relatives.remove(cluster) instanceof List<Catalog> relative) {
+        served.addAll(relative);
       }
     }
     LastingChanges lasting = new LastingChanges(restored, time, own, served);
@@ -111,7 +108,7 @@ record Sequel(Catalog catalog, @Nullable String doubt) {
   }
 
   private static void requireAnswers(
-      LastingChanges lasting, Map<String, Catalog> unanswered, Lineages all) {
+      LastingChanges lasting, Map<String, List<Catalog>> unanswered, Lineages all) {
     List<String> questions = new ArrayList<>();
     unanswered.forEach(
         (cluster, relative) -> {

@@ -3,6 +3,8 @@ package dev.furrow.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.Purge;
@@ -26,12 +28,13 @@ class LostWithdrawalsTest {
   private static final long START = Times.parse("2021-03-01T00:00:00Z");
 
   @AutoClose private RecordedCluster cluster;
+  @TempDir private Path folder;
   private long erasedAt;
+  private long burnedAt;
 
   @BeforeEach
-  void recover(@TempDir Path folder) throws IOException {
+  void recover() throws IOException {
     FaultyObjects objects = new FaultyObjects(new Random(1));
-    long burnedAt;
     try (var whole =
         new RecordedCluster(
             "original", 1, START, folder.resolve("whole"), new Random(1), objects)) {
@@ -40,13 +43,18 @@ class LostWithdrawalsTest {
       whole.commit(
           Command.Erase.of(whole.catalog().cluster(), "borrower", EntityKey.of(1), "a letter", 0));
       erasedAt = whole.time();
+      whole.define(null, Map.of("events", List.of("risk")), null);
       writePoints(whole, writer);
       burnedAt = whole.time();
     }
+    recoverFrom("older", burnedAt, objects);
+  }
+
+  private void recoverFrom(String disk, long time, FaultyObjects objects) throws IOException {
     cluster =
-        new RecordedCluster("original", 1, START, folder.resolve("older"), new Random(1), objects);
+        new RecordedCluster("original", 1, START, folder.resolve(disk), new Random(1), objects);
     long known = cluster.time();
-    cluster.resumeAt(burnedAt);
+    cluster.resumeAt(time);
     cluster.commit(new Command.RecoverRegistry(known, "two disks burned"));
     writePoints(cluster, cluster.newWriter());
   }
@@ -66,6 +74,98 @@ class LostWithdrawalsTest {
 
     assertThat(LostWithdrawals.asFarAsRecorded(cluster.catalog(), cluster.objects))
         .hasAtLeastOneElementOfType(Change.AddErasure.class);
+  }
+
+  @Test
+  void soItIsIfTheLastPointIsTheLostOne() {
+    cluster.objects.delete(lostTimesPoints().getLast());
+
+    assertThatThrownBy(() -> withdrawn()).hasMessageContaining("despite the lost record:");
+    assertThat(LostWithdrawals.asFarAsRecorded(cluster.catalog(), cluster.objects))
+        .hasAtLeastOneElementOfType(Change.AddErasure.class);
+  }
+
+  @Test
+  void pointsThatWereDamagedBeforeTheRecoveryTakeThatWordToo() {
+    List<String> damaged = lostTimesPoints();
+    BackupObjects archived = new BackupObjects(cluster.objects, cluster.id);
+    archived.chapters().stream().filter(one -> one.start() > burnedAt).forEach(archived::delete);
+    for (String key : damaged) {
+      cluster.objects.delete(key);
+      cluster.objects.putIfAbsent(key, new byte[] {1});
+    }
+    writePoints(cluster, cluster.newWriter());
+
+    assertThatThrownBy(() -> withdrawn()).hasMessageContaining("despite the lost record:");
+  }
+
+  @Test
+  void aSecondRecoveryThatLosesTheFirstStillFindsIt() throws IOException {
+    try (RecordedCluster first = cluster) {
+      recoverFrom("oldest", first.time(), first.objects);
+    }
+
+    assertThat(withdrawn()).hasAtLeastOneElementOfType(Change.AddErasure.class);
+  }
+
+  @Test
+  void aRestoreInPlaceOfTheConfirmationRepeatsIt() {
+    long instant = cluster.time();
+
+    Catalog restored = restore(cluster.catalog(), instant, List.of());
+
+    assertThat(restored.allErasures())
+        .singleElement()
+        .matches(one -> one.at() <= erasedAt && one.since() == instant + 1);
+    assertThat(restored.readers().teams()).containsEntry("events", List.of("risk"));
+  }
+
+  @Test
+  void aRestoreFromBeforeTheConfirmationRepeatsItOnce() {
+    Catalog unconfirmed = cluster.catalog();
+    long instant = cluster.time();
+    cluster.commit(new Command.ConfirmRestore("done", withdrawn()));
+    writePoints(cluster, cluster.newWriter());
+
+    assertThat(restore(unconfirmed, instant, List.of()).allErasures()).hasSize(1);
+  }
+
+  @Test
+  void whatARelativesRecoveryLostIsAskedAboutAndHoldsIfItServed() throws IOException {
+    try (var other =
+        new RecordedCluster(
+            "other", 1, START, folder.resolve("other"), new Random(1), cluster.objects)) {
+      assertThatThrownBy(() -> restore(other.catalog(), other.time(), List.of()))
+          .hasMessageContainingAll("--served", "erasures");
+      assertThat(restore(other.catalog(), other.time(), List.of("original")).allErasures())
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  void theRecordOutlastsTheRestoreWindowUntilTheConfirmation() {
+    pruneAfterThreeWindows();
+    assertThat(withdrawn()).hasAtLeastOneElementOfType(Change.AddErasure.class);
+
+    cluster.commit(new Command.ConfirmRestore("done", withdrawn()));
+
+    pruneAfterThreeWindows();
+    assertThat(lostTimesPoints()).isEmpty();
+  }
+
+  private void pruneAfterThreeWindows() {
+    Duration window = RecordedCluster.ARCHIVE.restoreWindow();
+    PointWriter writer = cluster.newWriter();
+    for (int i = 0; i < 3; i++) {
+      cluster.pass(Times.of(window));
+      writePoints(cluster, writer);
+    }
+    Pruner.prune(cluster.archive, cluster.catalog(), cluster.time(), window);
+  }
+
+  private Catalog restore(Catalog catalog, long instant, List<String> served) {
+    var wish = new RestoreOptions("s3://bucket", instant, null, null, List.of(), served);
+    return Sequel.of(catalog, instant, cluster.objects, wish).catalog();
   }
 
   @Test
@@ -101,9 +201,17 @@ class LostWithdrawalsTest {
 
   private List<String> pointsSinceTheErasure() {
     return cluster.objects.keys("backup/points/").stream()
-        .filter(key -> Long.parseLong(key.substring(key.lastIndexOf('/') + 1)) >= erasedAt)
+        .filter(key -> timeOf(key) >= erasedAt)
         .sorted()
         .toList();
+  }
+
+  private List<String> lostTimesPoints() {
+    return pointsSinceTheErasure().stream().filter(key -> timeOf(key) <= burnedAt).toList();
+  }
+
+  private static long timeOf(String point) {
+    return Long.parseLong(point.substring(point.lastIndexOf('/') + 1));
   }
 
   private static void writePoints(RecordedCluster of, PointWriter writer) {

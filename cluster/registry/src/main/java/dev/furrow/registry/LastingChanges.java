@@ -29,7 +29,8 @@ import java.util.stream.Stream;
  *
  * @param time the restored instant
  * @param own the newest catalog of the same cluster
- * @param served those of clusters that share some of its history, and whose changes hold too
+ * @param served others that share some of its history, and whose changes hold too: of relatives, or
+ *     its own from before a recovery
  */
 public record LastingChanges(Catalog restored, long time, Catalog own, List<Catalog> served) {
   /** The restored catalog, with the changes that no restore undoes. */
@@ -51,8 +52,8 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
   }
 
   /** In words, what would differ if one more cluster had served. */
-  public List<String> furtherIn(Catalog relative) {
-    List<Catalog> more = Stream.concat(served.stream(), Stream.of(relative)).toList();
+  public List<String> furtherIn(List<Catalog> relative) {
+    List<Catalog> more = Stream.concat(served.stream(), relative.stream()).toList();
     Map<String, Object> with =
         withdrawalsOf(new LastingChanges(restored, time, own, more).applied());
     Map<String, Object> without = withdrawalsOf(applied());
@@ -115,7 +116,10 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
     restored.allErasures().forEach(one -> known.add(one.with(null)));
     List<Erasure> added =
         new ArrayList<>(
-            own.allErasures().stream().filter(one -> known.add(one.with(null))).toList());
+            own.allErasures().stream()
+                .filter(one -> known.add(one.with(null)))
+                .map(one -> one.since() > time ? one : one.repeatedAt(time + 1))
+                .toList());
     Map<Erasure, Long> lastOfKey = new HashMap<>();
     known.forEach(one -> lastOfKey.merge(keyOf(one), one.at(), Math::max));
     List<Erasure> others =
@@ -123,10 +127,16 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
             .flatMap(relative -> relative.allErasures().stream())
             .sorted(Comparator.comparingLong(Erasure::at).reversed())
             .toList();
+    Set<Erasure> lostInRecovery =
+        served.stream()
+            .filter(this::isOfSameCluster)
+            .flatMap(before -> before.allErasures().stream())
+            .collect(Collectors.toSet());
     for (Erasure one : others) {
       if (one.at() > lastOfKey.getOrDefault(keyOf(one), Times.BEGINNING)) {
         // The restored instants were answered without it, and their purges have passed it by.
-        long at = Math.max(one.at(), time + 1);
+        long since = Math.max(one.since(), time + 1);
+        long at = lostInRecovery.contains(one) ? one.at() : Math.max(one.at(), time + 1);
         lastOfKey.put(keyOf(one), at);
         long reach = Math.max(one.datedAhead(), one.through(Times.NEVER) - one.at());
         added.add(
@@ -138,7 +148,7 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
                 reach,
                 one.takesStaged(),
                 null,
-                Math.max(0, one.since() - at)));
+                since - at));
       }
     }
     return added.stream()
@@ -149,6 +159,10 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
                     new Change.AddErasure(one),
                     audit(one.since(), ErasureRules.ACTION, ErasureRules.SUBJECT)))
         .toList();
+  }
+
+  private boolean isOfSameCluster(Catalog other) {
+    return other.cluster().id().equals(restored.cluster().id());
   }
 
   private static Erasure keyOf(Erasure one) {
@@ -170,8 +184,9 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
             .min()
             .orElse(0);
     long changedAt = later.readers().changedAt();
-    return later.cluster().id().equals(restored.cluster().id())
+    return isOfSameCluster(later)
         ? changedAt > time
+            || restored.cluster().lost().stream().anyMatch(lost -> lost.contains(changedAt))
         : changedAt > Math.max(own.readers().changedAt(), restored.readers().changedAt())
             || changedAt > Math.max(begun, parted);
   }

@@ -208,6 +208,33 @@ class ErasureReachTest {
     client.post("/v1/rejects/discard", Map.of("target", "spelt", "reason", "unreadable"));
   }
 
+  @Test
+  void aRejectHoldsThePurgeUpWhateverStandsAroundTheKey() {
+    broker.createTopic("printed", 1);
+    define("printed", fedBy("printed"));
+    Map<String, String> records =
+        Map.of(
+            "cust:4712", "{'who': 'cust:4712'}",
+            "QQ 12 34 56 C", "Row(who=QQ 12 34 56 C, cents=1)",
+            "c3VtbWVy/w==", "<who>c3VtbWVy/w==</who>",
+            "a.b-9", "1|a.b-9|2",
+            "o'neil \"x\"", "{'who': 'o\\'neil \"x\"'}",
+            "jörg 1", "b'{\"who\": \"j\\xc3\\xb6rg 1\"}'",
+            "id=ü", "cents=1&who=id%3D%C3%BC");
+    records.values().forEach(record -> send("printed", now(), "x", record.getBytes(UTF_8)));
+    await().atMost(PATIENCE).until(() -> rejects("printed").size() == 7);
+    records.keySet().forEach(eraser::erase);
+
+    // Part of a longer word, so this one is purged.
+    eraser.purge("cust:471");
+
+    JsonNode erasures = client.get("/v1/erasures?skip=1&limit=7").get("erasures");
+    client.post("/v1/rejects/discard", Map.of("target", "printed", "reason", "unreadable"));
+    assertThat(erasures)
+        .hasSize(7)
+        .allMatch(one -> one.path("waiting_for").asString("").contains("rejects"));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',

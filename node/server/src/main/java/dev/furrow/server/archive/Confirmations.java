@@ -16,10 +16,9 @@ public record Confirmations(Timeline timeline, NodeArchive archive) {
 
   public Command.ConfirmRestore command(String reason) {
     Catalog catalog = timeline.currentCatalog();
-    boolean followsRecovery = catalog.restores().spared() != null;
     try {
       List<Change> withdrawn =
-          followsRecovery
+          LostWithdrawals.mayBeOwed(catalog)
                   && !reason.startsWith(WAIVER)
                   && archive.findLabelled() instanceof Archive found
               ? withdrawnIn(found, catalog, reason)

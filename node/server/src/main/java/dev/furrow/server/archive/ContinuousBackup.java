@@ -217,7 +217,7 @@ public final class ContinuousBackup implements AutoCloseable {
     }
     if (now >= prunedAt + PointWriter.period(window)) {
       prunedAt = now;
-      Pruner.prune(connection(), cluster(), now, window);
+      Pruner.prune(connection(), timeline.catalog(), now, window);
     } else if (now >= scrubbedAt + PointScrub.pause(window) && turn instanceof Turn own) {
       scrubbedAt = now;
       own.scrub.step(connection().objects(), now, window);
