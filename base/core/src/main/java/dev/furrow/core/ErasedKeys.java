@@ -100,7 +100,8 @@ public final class ErasedKeys {
     return within(new HashRange(hash, hash)).filter(one -> one.isOfHash(salt, hash));
   }
 
-  boolean hasPlaceOf(long hash) {
+  /** False for most hashes that no erased key has, and cheap. */
+  public boolean hasPlaceOf(long hash) {
     int place = Erasure.placeOf(hash);
     Bucket bucket = buckets[bucketOf(place)];
     for (int i = 0; bucket != null && i < bucket.places.length; i++) {

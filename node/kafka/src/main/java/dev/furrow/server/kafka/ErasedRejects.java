@@ -18,7 +18,6 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,36 +28,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What a purge does about the {@link Quarantine}, whose rows are not kept by entity. */
 public final class ErasedRejects {
-  /** The ways in which a key may stand in a record: as a word, as a longer name, or in quotes. */
-  private static final List<Pattern> SPELLINGS =
-      Stream.of("[\\p{L}\\p{N}]++", "[^\\s\"',:;=\\[\\]{}]++", "[^\"]++")
-          .map(Pattern::compile)
-          .toList();
-
-  /** What stands between quotes that are not escaped. */
-  private static final Pattern QUOTED = Pattern.compile("(?:[^\"\\\\]++|\\\\.)++");
-
-  private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|[\"\\\\/bfnrt])");
-
-  /** A wrong one may be why it was rejected. */
-  private static final List<Charset> CHARSETS =
-      List.of(
-          StandardCharsets.UTF_8,
-          StandardCharsets.ISO_8859_1,
-          StandardCharsets.UTF_16LE,
-          StandardCharsets.UTF_16BE);
-
-  /** Each encoding doubles the backslashes, so no real record has had as many. */
-  private static final int MOST_ENCODINGS = 8;
-
   private ErasedRejects() {}
 
   /** Whether it went with its entity, though a purge may have yet to remove it. */
@@ -113,6 +87,9 @@ public final class ErasedRejects {
           }
           int table = Quarantine.tableOf(row.entity());
           long since = Math.min(row.eventTime(), row.acceptedAt());
+          if (catalog.erased(table).keys().newestAt() < since) {
+            return;
+          }
           if (isJson(table, catalog)) {
             erasuresSpeltIn(Reject.of(row, since, Set.of()), catalog.erased(table), instant)
                 .filter(at -> at >= since)
@@ -204,48 +181,13 @@ public final class ErasedRejects {
             .ofHash(reject.provenance().key())
             .filter(one -> one.at() <= by && erased.keyTypes().contains(one.entityType()))
             .map(Erasure::at);
-    return Stream.concat(
-        ofItsOwnKey,
-        keysIn(reject)
-            .flatMap(
-                key ->
-                    erased.keyTypes().stream().map(type -> erased.keys().erasedAt(type, key, by))));
-  }
-
-  private static Stream<EntityKey> keysIn(Reject reject) {
+    Set<Long> spelt = new HashSet<>();
     // Only the reason has a tombstone's key.
-    Stream<String> texts =
-        reject.size() == 0
-            ? Stream.of(reject.reason())
-            : CHARSETS.stream().map(charset -> new String(reject.value(), charset));
-    return texts
-        .distinct()
-        .flatMap(
-            text -> Stream.iterate(text, ErasedRejects::unescaped).limit(MOST_ENCODINGS).distinct())
-        .flatMap(ErasedRejects::spellingsIn)
-        .map(spelling -> spelling.getBytes(StandardCharsets.UTF_8))
-        .filter(bytes -> bytes.length <= EntityKey.MAX_BYTES)
-        .map(EntityKey::ofCanonical);
-  }
-
-  private static Stream<String> spellingsIn(String text) {
-    return Stream.concat(
-        SPELLINGS.stream()
-            .flatMap(spelling -> spelling.matcher(text).results())
-            .map(MatchResult::group),
-        QUOTED.matcher(text).results().map(found -> unescaped(found.group())));
-  }
-
-  /** No JSON parser will do, since the text may be anything. */
-  private static String unescaped(String text) {
-    return ESCAPE
-        .matcher(text)
-        .replaceAll(
-            escape ->
-                Matcher.quoteReplacement(
-                    escape.group(1) instanceof String hex
-                        ? Character.toString(Integer.parseInt(hex, 16))
-                        : escape.group().replace("\\/", "/").translateEscapes()));
+    Spellings.forEach(
+        reject.size() == 0 ? reject.reason().getBytes(StandardCharsets.UTF_8) : reject.value(),
+        erased.keys()::hasPlaceOf,
+        key -> erased.keyTypes().forEach(type -> spelt.add(erased.keys().erasedAt(type, key, by))));
+    return Stream.concat(ofItsOwnKey, spelt.stream());
   }
 
   private static void forEachStanding(

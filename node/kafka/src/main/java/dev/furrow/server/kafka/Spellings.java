@@ -1,0 +1,97 @@
+package dev.furrow.server.kafka;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.furrow.core.EntityKey;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The keys that a malformed record may spell. It has no syntax to go by, and a key may have any
+ * character, so every stretch of it counts that splits no word or number.
+ */
+final class Spellings {
+  /** Those of JSON, Python and URLs. */
+  private static final Pattern ESCAPE =
+      Pattern.compile(
+          "\\\\u(?<unit>\\p{XDigit}{4})|(?<bytes>(?:(?:\\\\x|%)\\p{XDigit}{2})++)|\\\\[\"'\\\\/bfnrt]");
+
+  /** A wrong one may be why it was rejected. */
+  private static final List<Charset> CHARSETS = List.of(UTF_8, ISO_8859_1, UTF_16LE, UTF_16BE);
+
+  /** Each encoding doubles the backslashes, so no real record has had as many. */
+  private static final int MOST_ENCODINGS = 8;
+
+  private Spellings() {}
+
+  /** Visits those whose hash is of interest, some more than once. */
+  static void forEach(byte[] record, LongPredicate isOfInterest, Consumer<EntityKey> visitor) {
+    CHARSETS.stream()
+        .map(charset -> new String(record, charset))
+        .distinct()
+        .flatMap(
+            text -> Stream.iterate(text, Spellings::unescaped).limit(MOST_ENCODINGS).distinct())
+        .forEach(text -> forEachStretch(text, isOfInterest, visitor));
+  }
+
+  private static void forEachStretch(
+      String text, LongPredicate isOfInterest, Consumer<EntityKey> visitor) {
+    byte[] bytes = text.getBytes(UTF_8);
+    int[] edges = edgesOf(bytes);
+    for (int first = 0; first < edges.length; first++) {
+      int from = edges[first];
+      for (int last = first + 1;
+          last < edges.length && edges[last] - from <= EntityKey.MAX_BYTES;
+          last++) {
+        if (isOfInterest.test(EntityKey.hash(bytes, from, edges[last] - from))) {
+          visitor.accept(EntityKey.ofCanonical(Arrays.copyOfRange(bytes, from, edges[last])));
+        }
+      }
+    }
+  }
+
+  /** The offsets in valid UTF-8 that are not between two letters or digits. */
+  private static int[] edgesOf(byte[] bytes) {
+    IntArrayList edges = new IntArrayList();
+    boolean wasInWord = false;
+    int offset = 0;
+    for (int point : new String(bytes, UTF_8).codePoints().toArray()) {
+      boolean isInWord = Character.isLetterOrDigit(point);
+      if (!(wasInWord && isInWord)) {
+        edges.add(offset);
+      }
+      wasInWord = isInWord;
+      offset += point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;
+    }
+    edges.add(bytes.length);
+    return edges.toIntArray();
+  }
+
+  /** No parser will do, since the text may be anything. */
+  private static String unescaped(String text) {
+    return ESCAPE.matcher(text).replaceAll(escape -> Matcher.quoteReplacement(meaningOf(escape)));
+  }
+
+  private static String meaningOf(MatchResult escape) {
+    if (escape.group("unit") instanceof String hex) {
+      return Character.toString(Integer.parseInt(hex, 16));
+    } else if (escape.group("bytes") instanceof String run) {
+      byte[] bytes = HexFormat.of().parseHex(run.replace("\\x", "").replace("%", ""));
+      String text = new String(bytes, UTF_8);
+      return Arrays.equals(text.getBytes(UTF_8), bytes) ? text : new String(bytes, ISO_8859_1);
+    }
+    return escape.group().replace("\\/", "/").translateEscapes();
+  }
+}
