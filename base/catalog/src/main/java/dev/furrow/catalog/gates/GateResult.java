@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,14 @@ public record GateResult(
     @Nullable String annex) {
   private static final int QUOTED_CHARS = 300;
 
+  /** Releases up to 0.4.0 stored a key so, and {@link #quotedEvidence} may have cut it short. */
+  private static final Pattern KEYED_LABEL =
+      Pattern.compile("the label of entity .*?(?= at \\d{4}-\\d\\d-\\d\\dT|$)", Pattern.DOTALL);
+
   public GateResult {
+    if (evidence.contains("it can't be measured: ")) {
+      evidence = KEYED_LABEL.matcher(evidence).replaceAll("a label");
+    }
     model = Shared.of(model);
     digest = Shared.of(digest);
     policy = policy == null ? null : Shared.of(policy);

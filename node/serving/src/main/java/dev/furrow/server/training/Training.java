@@ -55,6 +55,8 @@ public final class Training {
   /** The room that a text is expected to take. */
   private static final int BYTES_PER_TEXT = 256;
 
+  private static final String BEFORE_KEY = ". It is the label of entity ";
+
   private static final int ROWS_AHEAD = 16;
   private static final long RECIPE_BYTES = 256 << 10;
 
@@ -137,8 +139,11 @@ public final class Training {
 
     for (int row = 0; row < labels.size(); row++) {
       if (labels.eventTime(row) > recipe.snapshot()) {
-        throw FurrowException.badInput(
-            describe(labels, row) + " is after the snapshot, " + Times.format(recipe.snapshot()));
+        throw refusalOf(
+            labels,
+            row,
+            ErrorCode.BAD_INPUT,
+            "is after the snapshot, " + Times.format(recipe.snapshot()));
       }
       cluster.requireKnown(labels.eventTime(row));
     }
@@ -259,10 +264,8 @@ public final class Training {
       int unavailable = values.firstNotAvailable();
       if (unavailable >= 0) {
         FeatureRef ref = recipe.refs().get(unavailable);
-        throw FurrowException.refused(
-            "%s has no value of %s: %s"
-                .formatted(
-                    describe(labels, row), ref, whyNot(catalog, ref, time, recipe.snapshot())));
+        String why = whyNot(catalog, ref, time, recipe.snapshot());
+        throw refusalOf(labels, row, ErrorCode.REFUSED, "has no value of " + ref + ": " + why);
       }
       boolean unknown =
           findUnknown
@@ -297,10 +300,15 @@ public final class Training {
         });
   }
 
-  private static String describe(RowBatch labels, int row) {
-    return "the label of entity "
-        + labels.entity(row)
-        + " at "
-        + Times.format(labels.eventTime(row));
+  private static FurrowException refusalOf(RowBatch labels, int row, ErrorCode code, String fault) {
+    String time = Times.format(labels.eventTime(row));
+    return new FurrowException(
+        code, "a label at " + time + " " + fault + BEFORE_KEY + labels.entity(row));
+  }
+
+  /** What may be stored of a refusal, where no purge reaches. */
+  public static String withoutKey(String refusal) {
+    int end = refusal.indexOf(BEFORE_KEY);
+    return end < 0 ? refusal : refusal.substring(0, end);
   }
 }

@@ -225,7 +225,10 @@ class GateTest {
     int version = goodWith("arrears@v2:late_180d", 0);
 
     assertThat(failures(version).get("auc"))
-        .contains("can't be measured", "has no value of arrears@v2:late_180d");
+        .contains("can't be measured", "has no value of arrears@v2:late_180d")
+        .as("no purge reaches it, so it names no key")
+        .contains("measured: a label at ")
+        .doesNotContain("entity");
     assertThat(objections(version))
         .anyMatch(
             reason ->

@@ -1,0 +1,34 @@
+package dev.furrow.catalog.gates;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class GateResultTest {
+  private static final String START = "it can't be measured: ";
+
+  @Test
+  void theKeyThatAnEarlierReleaseStoredIsDropped() {
+    String rest = " at 2025-03-01T00:00:00Z has no value of spend@v1:n";
+
+    assertThat(evidenceOf(START + "the label of entity ann at home" + rest))
+        .isEqualTo(START + "a label" + rest);
+    assertThat(evidenceOf(START + "the label of entity ann at ho")).isEqualTo(START + "a label");
+  }
+
+  @Test
+  void whatSomeoneTypedStays() {
+    String typed = "the label of entity types is missing";
+
+    assertThat(evidenceOf(typed)).isEqualTo(typed);
+  }
+
+  private static String evidenceOf(String stored) {
+    return new GateResult(
+            "m", 1, "d", "auc", null, 1, 0, false, "ann", "cards", stored, Map.of(), List.of(),
+            null, null, Map.of(), 1, 2, null)
+        .evidence();
+  }
+}
