@@ -25,9 +25,8 @@ final class AccessRules {
   private static final Duration LONGEST_LIFE = Duration.ofDays(3_650);
   private static final int LONGEST_HOLDER = 1_000;
 
-  /** Only the username ties a person to an older token that is named for them. */
   private static final Pattern PERSON =
-      Pattern.compile("\\S(.*\\S)? " + Identity.PREFIX + "\\S(.*\\S)?");
+      Pattern.compile("(\\S(.*\\S)? )?" + Identity.PREFIX + "\\S(.*\\S)?");
 
   private AccessRules() {}
 
@@ -95,8 +94,7 @@ final class AccessRules {
       requireValidHolder(deliberation, holder);
     } else if (deliberation.since(Level.V0_5)
         && deliberation.catalog.signOn() != null
-        && (command.roles().contains(Role.MODEL_OWNER)
-            || command.roles().contains(Role.APPROVER))) {
+        && handlesModels(command.roles())) {
       throw FurrowException.badInput(
           "with single sign-on, a token that can register or approve models needs a holder, so that nobody approves their own version; give --holder 'USERNAME oidc:SUB', as `furrow tokens whoami` shows it to that person, or a service's name");
     }
@@ -112,7 +110,26 @@ final class AccessRules {
     } else if (!PERSON.matcher(holder).matches()) {
       throw FurrowException.badInput(
           "give a person as 'USERNAME oidc:SUB', as `furrow tokens whoami` shows it to them");
+    } else if (holder.startsWith(Identity.PREFIX)) {
+      requireNoTokenKnownByName(deliberation, holder);
     }
+  }
+
+  /** Only a username ties a person to a token that is named for them. A JWT need not have one. */
+  private static void requireNoTokenKnownByName(Deliberation deliberation, String holder) {
+    for (Token token : deliberation.catalog.tokens()) {
+      if (token.holder() instanceof String other
+          ? !other.contains(Identity.PREFIX)
+          : handlesModels(token.actor().roles())) {
+        throw FurrowException.badInput(
+            "give the holder as 'NAME %s', since tokens such as %s are tied to a person only by name. If they have had one, use its name"
+                .formatted(holder, token.name()));
+      }
+    }
+  }
+
+  private static boolean handlesModels(Collection<Role> roles) {
+    return roles.contains(Role.MODEL_OWNER) || roles.contains(Role.APPROVER);
   }
 
   /** A revoked token can get one too, since it stays the author of its versions. */

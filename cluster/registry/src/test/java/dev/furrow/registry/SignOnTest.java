@@ -176,6 +176,19 @@ class SignOnTest {
   }
 
   @Test
+  void aPersonWithoutAUsernameCanHoldTokens() {
+    cluster.apply(gate("recorded: [review]"));
+
+    cluster.run(heldBy("oidc:4711", "laptop"), REGISTER);
+
+    Command approval = Harness.passing(1, "review");
+    assertThat(
+            cluster.refused(ErrorCode.FORBIDDEN, heldBy("oidc:4711", "phone"), approval).message())
+        .contains("registered this version");
+    cluster.run(heldBy("oidc:12", "colleague"), approval);
+  }
+
+  @Test
   void noPersonApprovesWhatATokenRegisteredUntilItHasAHolder() {
     cluster.apply(gate("recorded: [review]"));
     cluster.apply(OFF);
