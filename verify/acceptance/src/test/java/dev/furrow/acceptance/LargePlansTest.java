@@ -157,10 +157,7 @@ class LargePlansTest {
 
     Object order = Map.of("name", "curious", "team", "lab", "roles", List.of("reader"));
     HttpRequest greedy =
-        HttpRequest.newBuilder(
-                URI.create(
-                    CLUSTER.nodes().urls().getFirst()
-                        + "/v1/features/notes@v1:text/distribution?days=3"))
+        HttpRequest.newBuilder(URI.create(CLUSTER.nodes().urls().getFirst() + month.path()))
             .header(
                 "Authorization",
                 "Bearer " + client.post("/v1/tokens", order).path("token").asString())
