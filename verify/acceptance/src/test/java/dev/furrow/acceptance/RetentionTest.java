@@ -213,8 +213,17 @@ class RetentionTest {
             "retraction.jsonl",
             "{\"borrower\": %d, \"at\": \"%s\", \"_deleted\": true}\n"
                 .formatted(DORMANT, daysAgo(80)));
+    JsonNode made =
+        client.post("/v1/models/risk/score", Map.of("entity", DORMANT, "durable", true));
     CLUSTER.cli().text("patch", "bureau@v1", "retraction.jsonl", "--reason=wrong");
     assertThat(read(client, "bureau@v1:grade", DORMANT, 0).status()).isEqualTo(410);
+
+    JsonNode explained = client.get("/v1/decisions/" + made.get("decision_id").asString());
+    assertThat(explained.get("reproduced").asBoolean()).isTrue();
+    assertThat(explained.at("/features/1/then/value").asInt()).isEqualTo(80);
+    assertThat(explained.at("/features/1/corrected/status").asString()).isEqualTo("not_available");
+    assertThat(explained.at("/features/1/now/status").asString()).isEqualTo("not_available");
+    assertThat(explained.hasNonNull("corrected_score")).isFalse();
   }
 
   @Test

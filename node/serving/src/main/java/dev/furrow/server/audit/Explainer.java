@@ -16,6 +16,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
 import dev.furrow.core.ReasonCode;
+import dev.furrow.core.Times;
 import dev.furrow.features.Inputs;
 import dev.furrow.features.Plan;
 import dev.furrow.features.PlanPart;
@@ -50,6 +51,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -224,8 +226,8 @@ public final class Explainer {
         Futures.awaitAll(
             List.of(
                 gather(plan, decision, decision.asOf(), decision.asOf()),
-                gather(plan, decision, decision.asOf(), now),
-                gather(plan, decision, now, now)));
+                gather(plan, decision, decision.asOf(), now).exceptionally(Explainer::noneIfGone),
+                gather(plan, decision, now, now).exceptionally(Explainer::noneIfGone)));
     int tables =
         (int) plan.tableIds().count()
             + plan.parts().stream()
@@ -237,7 +239,9 @@ public final class Explainer {
     Question question = new Question(decision, approvals, events, now, others, tables);
     byte[] explanation = Futures.await(inShard.on(decision.entity(), now, Json.bytes(question)));
     new PlanGrants(disclosures, grant, catalog, plan)
-        .recordAll(Stream.of(decision.entity()), others);
+        .recordAll(
+            Stream.of(decision.entity()),
+            others.stream().filter(one -> !areGone(plan, one)).toList());
     return plan.hasParts() ? withRowsOfParts(explanation, plan, question) : explanation;
   }
 
@@ -272,6 +276,33 @@ public final class Explainer {
         plan,
         new Gatherer.Ask(decision.entity(), decision.entities(), eventTime, asOf),
         Ticket.current());
+  }
+
+  private static Others noneIfGone(Throwable failure) {
+    FurrowException.of(failure).rethrowUnless(ErrorCode.GONE);
+    return Others.NONE;
+  }
+
+  /** A later change may uncover a row that is gone, though the decision's own are kept. */
+  private static Replay blankIfGone(Plan plan, Supplier<Replay> replay) {
+    try {
+      return replay.get();
+    } catch (FurrowException e) {
+      e.rethrowUnless(ErrorCode.GONE);
+      var none = new Value(null, Status.NOT_AVAILABLE, Times.NEVER, Times.NEVER, false);
+      return new Replay(Collections.nCopies(plan.size(), none), null, List.of(), null);
+    }
+  }
+
+  private static boolean areGone(Plan plan, Others others) {
+    return plan.hasParts() && others.keys().isEmpty();
+  }
+
+  private static Others requireFound(Plan plan, Others others) {
+    if (areGone(plan, others)) {
+      throw FurrowException.gone("a part needs rows that are gone");
+    }
+    return others;
   }
 
   /** Adds the rows of each key that the decision read besides its subject's. */
@@ -335,11 +366,11 @@ public final class Explainer {
                         decision.entity(),
                         eventTime,
                         acceptedBy,
-                        inputs.with(others.next().values())),
+                        inputs.with(requireFound(plan, others.next()).values())),
                 judge);
     Replay then = replay.apply(decision.asOf(), decision.asOf());
-    Replay corrected = replay.apply(decision.asOf(), now);
-    Replay today = replay.apply(now, now);
+    Replay corrected = blankIfGone(plan, () -> replay.apply(decision.asOf(), now));
+    Replay today = blankIfGone(plan, () -> replay.apply(now, now));
     List<Line> lines =
         IntStream.range(0, plan.size())
             .mapToObj(

@@ -7,7 +7,9 @@ import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.server.serving.History;
@@ -125,7 +127,8 @@ record RowsBehind(
     Sight served = Sight.at(then, catalog::loadStates);
     Sight today = Sight.at(now, catalog::loadStates);
     RowVersion latest = stored ? store.latest(table.id(), order.entity(), time, served) : null;
-    RowVersion corrected = stored ? store.latest(table.id(), order.entity(), time, today) : null;
+    RowVersion corrected =
+        stored ? latestUnlessGone(store, table, order.entity(), time, today) : null;
     // By place among a source's versions, as their keys might not fit in memory.
     BitSet countedThen = new BitSet();
     if (!stored) {
@@ -149,7 +152,9 @@ record RowsBehind(
       long first = Math.min(latest.eventTime(), requireNonNullElse(corrected, latest).eventTime());
       span = new TimeRange(first, span.to());
     }
-    Standings standings = Standings.of(store, table, order.entity(), now, today);
+    Standings standings =
+        new Standings(
+            stored ? latestUnlessGone(store, table, order.entity(), now, today) : null, now);
     Tail later = new Tail(table, limit, maxBytes);
     AtomicInteger place = new AtomicInteger();
     // A retraction or a revert may uncover a row that was there all along.
@@ -172,6 +177,16 @@ record RowsBehind(
         });
     return new RowsBehind(
         table.name(), order.whose(), seen.count, seen.shown(), later.count, later.shown());
+  }
+
+  private static @Nullable RowVersion latestUnlessGone(
+      ShardStore store, Table table, EntityKey entity, long time, Sight sight) {
+    try {
+      return store.latest(table.id(), entity, time, sight);
+    } catch (FurrowException e) {
+      e.rethrowUnless(ErrorCode.GONE);
+      return null;
+    }
   }
 
   private static boolean counts(RowVersion row) {
