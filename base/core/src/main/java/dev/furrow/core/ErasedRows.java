@@ -1,8 +1,10 @@
 package dev.furrow.core;
 
 import dev.furrow.core.rows.Provenance;
+import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.RowBatch;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -101,8 +103,25 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
 
   /** The same, with whatever is added in place of each other one. */
   public RowBatch replace(RowBatch rows, long asOf, ObjIntConsumer<RowBatch.Builder> instead) {
+    return replace(rows, row -> takes(rows, row, asOf), instead);
+  }
+
+  /** Of arriving {@link RejectMark}s, all but those whose row {@link #wasUnderWay}. */
+  public RowBatch withoutMarksUnderWay(RowBatch marks, long asOf) {
+    IntPredicate goes =
+        row ->
+            marks.fieldCount() > RejectMark.RECORD
+                && !marks.isRetraction(row)
+                && !marks.isNull(RejectMark.RECORD, row)
+                && stagedErasedAt(marks.entity(row), asOf)
+                    >= Math.max(Times.BEGINNING + 1, marks.value(RejectMark.WRITTEN_AT, row));
+    return replace(marks, goes, (kept, row) -> {});
+  }
+
+  private static RowBatch replace(
+      RowBatch rows, IntPredicate goes, ObjIntConsumer<RowBatch.Builder> instead) {
     int first = 0;
-    while (first < rows.size() && !takes(rows, first, asOf)) {
+    while (first < rows.size() && !goes.test(first)) {
       first++;
     }
     if (first == rows.size()) {
@@ -110,7 +129,7 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
     }
     RowBatch.Builder kept = new RowBatch.Builder(rows.types());
     for (int row = 0; row < rows.size(); row++) {
-      if (takes(rows, row, asOf)) {
+      if (goes.test(row)) {
         instead.accept(kept, row);
       } else {
         kept.add(rows, row);

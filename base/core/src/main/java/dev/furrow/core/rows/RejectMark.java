@@ -73,6 +73,24 @@ public record RejectMark(
     return place(entity, latest, recordId).retract();
   }
 
+  /** Notes that its record came after an erasure, so that its shard keeps it. */
+  public RejectMark sentAfter(long erasedAt) {
+    long from = Math.max(writtenAt, erasedAt + 1);
+    return record == null
+        ? this
+        : new RejectMark(
+            tableId,
+            entity,
+            recordId,
+            earliest,
+            latest,
+            isDeletion,
+            row,
+            from,
+            acceptedAt,
+            record.writtenFrom(from));
+  }
+
   public Row toRow() {
     Row mark =
         place(entity, latest, recordId)

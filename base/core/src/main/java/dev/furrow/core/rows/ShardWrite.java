@@ -209,7 +209,8 @@ public record ShardWrite(
   public ShardWrite without(ErasedRows erased, long asOf) {
     return erased.isEmpty() || loadId != LoadState.STREAMED
         ? this
-        : with(new ErasedChanges(rows, sealedChanges).without(erased, asOf));
+        : with(new ErasedChanges(rows, sealedChanges).without(erased, asOf))
+            .marking(erased.withoutMarksUnderWay(rejectMarks, asOf));
   }
 
   public ShardWrite with(ErasedChanges others) {

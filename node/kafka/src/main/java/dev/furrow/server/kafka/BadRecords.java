@@ -102,7 +102,11 @@ final class BadRecords {
     if (erasure != null && !outlives(erasure, mark, record, now)) {
       return null;
     }
-    Reject kept = erasure == null ? reject : reject.sentAfter(erasure.at());
+    Reject kept = reject;
+    if (erasure != null) {
+      kept = reject.sentAfter(erasure.at());
+      mark = mark.sentAfter(erasure.at());
+    }
     context.checkPlace(mark.entity(), record.partition());
     long completeFrom =
         Objects.requireNonNull(context.assignment().table().stream()).completeFrom();
