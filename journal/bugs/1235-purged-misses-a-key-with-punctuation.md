@@ -14,4 +14,4 @@
 
 **Test.** `ErasureReachTest.aRejectHoldsThePurgeUpWhateverStandsAroundTheKey`.
 
-**Cost.** Up to 256 hashes for each byte of each reading of such a reject. A survey now skips those that are newer than every erasure.
+**Cost.** Up to 256 hashes for each byte of each reading of such a reject. A first version took 10 s for 1 MB on a busy machine, so a record over 128 KiB now counts without a search. A survey now skips those that are newer than every erasure.

@@ -90,8 +90,9 @@ public final class ErasedRejects {
           if (catalog.erased(table).keys().newestAt() < since) {
             return;
           }
-          if (isJson(table, catalog)) {
-            erasuresSpeltIn(Reject.of(row, since, Set.of()), catalog.erased(table), instant)
+          Reject reject = Reject.of(row, since, Set.of());
+          if (canBeSearched(reject, table, catalog)) {
+            erasuresSpeltIn(reject, catalog.erased(table), instant)
                 .filter(at -> at >= since)
                 .forEach(times::add);
           } else {
@@ -164,13 +165,14 @@ public final class ErasedRejects {
     Set<Long> later = erasures.tailSet(reject.time());
     return reject.marks().isEmpty()
         && !later.isEmpty()
-        && (!isJson(table, catalog)
+        && (!canBeSearched(reject, table, catalog)
             || erasuresSpeltIn(reject, catalog.erased(table), catalog.purges().latest().through())
                 .anyMatch(later::contains));
   }
 
-  private static boolean isJson(int table, Catalog catalog) {
-    return catalog.table(table).kafka() instanceof KafkaSettings topic
+  private static boolean canBeSearched(Reject reject, int table, Catalog catalog) {
+    return reject.size() <= Spellings.MOST_BYTES
+        && catalog.table(table).kafka() instanceof KafkaSettings topic
         && topic.format() == KafkaSettings.Format.JSON;
   }
 

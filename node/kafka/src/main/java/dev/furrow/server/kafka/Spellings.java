@@ -10,12 +10,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,13 +23,13 @@ import java.util.stream.Stream;
  * character, so every stretch of it counts that splits no word or number.
  */
 final class Spellings {
+  /** The search of a longer record would take seconds. */
+  static final int MOST_BYTES = 128 << 10;
+
   /** Those of JSON, Python and URLs. */
   private static final Pattern ESCAPE =
       Pattern.compile(
           "\\\\u(?<unit>\\p{XDigit}{4})|(?<bytes>(?:(?:\\\\x|%)\\p{XDigit}{2})++)|\\\\[\"'\\\\/bfnrt]");
-
-  /** A wrong one may be why it was rejected. */
-  private static final List<Charset> CHARSETS = List.of(UTF_8, ISO_8859_1, UTF_16LE, UTF_16BE);
 
   /** Each encoding doubles the backslashes, so no real record has had as many. */
   private static final int MOST_ENCODINGS = 8;
@@ -38,12 +38,19 @@ final class Spellings {
 
   /** Visits those whose hash is of interest, some more than once. */
   static void forEach(byte[] record, LongPredicate isOfInterest, Consumer<EntityKey> visitor) {
-    CHARSETS.stream()
+    charsetsOf(record)
         .map(charset -> new String(record, charset))
         .distinct()
         .flatMap(
             text -> Stream.iterate(text, Spellings::unescaped).limit(MOST_ENCODINGS).distinct())
         .forEach(text -> forEachStretch(text, isOfInterest, visitor));
+  }
+
+  /** A wrong one may be why it was rejected. In UTF-16, any punctuation has a zero byte. */
+  private static Stream<Charset> charsetsOf(byte[] record) {
+    return IntStream.range(0, record.length).anyMatch(i -> record[i] == 0)
+        ? Stream.of(UTF_8, ISO_8859_1, UTF_16LE, UTF_16BE)
+        : Stream.of(UTF_8, ISO_8859_1);
   }
 
   private static void forEachStretch(
