@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Event times for which a table is known to lack rows. A load that owns them hides the stream
  * there, and so the gap, for as long as it is published. Any load from before a recovery may since
- * have been patched or replaced, so only later ones hide its gap, or one for moved rows. None hides
- * an upgrade's, which may stand for a rejected deletion.
+ * have been patched or replaced, so only later ones hide its gap, or one for moved rows or a
+ * snapshot. None hides an upgrade's, which may stand for a rejected deletion.
  *
  * @param id rises over all tables
  * @param key what its finder calls it, so that finding it again records nothing new
@@ -53,7 +53,9 @@ public record Gap(
         "the registry carried on from one disk, which may lack the last rows, loads and patches"),
     RETIRED("it was retired"),
     UPGRADE("the records that an earlier release may have rejected are not marked yet"),
-    MOVED("an earlier release took updates that may have left rows with their former entities");
+    MOVED("an earlier release took updates that may have left rows with their former entities"),
+    SNAPSHOT(
+        "the connector took another snapshot, which has no record of the rows deleted before it");
 
     private final String words;
 
@@ -71,7 +73,8 @@ public record Gap(
           || this == RENAMED
           || this == DELETION
           || this == UPGRADE
-          || this == MOVED;
+          || this == MOVED
+          || this == SNAPSHOT;
     }
 
     /** Whether the rows that it lacks are in the quarantine. */

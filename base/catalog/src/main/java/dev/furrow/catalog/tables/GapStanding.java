@@ -88,6 +88,9 @@ public record GapStanding(
           case MOVED ->
               "load that range again, or run `furrow gaps close %d` if no update ever changed a row's entity"
                   .formatted(gap.id());
+          case SNAPSHOT ->
+              "load that range again, or run `furrow gaps close %d` if no row was deleted meanwhile"
+                  .formatted(gap.id());
           case UNLOADED -> "load that range, with --allow-empty if it has no rows";
           case DROPPED ->
               "list the field as `optional` if null is right; or else send those rows again and run `furrow gaps close %d`"

@@ -38,7 +38,15 @@ public final class LostTimes {
   /** See {@link Gap.Version#ahead}. Whoever finds a loss ends its range once the rows were sent. */
   public static long aheadOf(Table table, Gap.Cause cause, TimeRange range) {
     return switch (cause) {
-      case RETENTION, COMPACTION, TRUNCATION, RECREATED, SKIPPED, REJECTS, RESTORE, RETIRED ->
+      case RETENTION,
+          COMPACTION,
+          TRUNCATION,
+          RECREATED,
+          SKIPPED,
+          REJECTS,
+          RESTORE,
+          RETIRED,
+          SNAPSHOT ->
           range.to() == Times.NEVER ? 0 : lastDated(table, range.to()) - range.to();
       // These stop no score, so their ranges have all the times that they concern.
       case UNLOADED, DROPPED, RENAMED, DELETION, RECOVERY, UPGRADE, MOVED -> 0;

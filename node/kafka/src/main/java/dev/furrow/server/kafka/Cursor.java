@@ -62,6 +62,7 @@ final class Cursor implements AutoCloseable {
   private final long[] watermarks;
   private final BadRecords bad;
   private final FieldWatch fields;
+  private final SnapshotWatch snapshots;
 
   /** By partition, the last row's key if Debezium had deleted that row. */
   private final @Nullable ByteBuffer[] deletedKeys;
@@ -98,6 +99,7 @@ final class Cursor implements AutoCloseable {
     lastRead = new long[topic.partitionCount()];
     Arrays.fill(lastRead, Long.MAX_VALUE);
     bad = new BadRecords(context, place, this::feedOf);
+    snapshots = new SnapshotWatch(context);
     fields =
         new FieldWatch(
             context.assignment().table(),
@@ -225,6 +227,7 @@ final class Cursor implements AutoCloseable {
       }
     }
     lastRead[record.partition()] = record.offset();
+    snapshots.check(record);
     Row row = decode(record, now);
     place.pass(record);
     if (row == null) {

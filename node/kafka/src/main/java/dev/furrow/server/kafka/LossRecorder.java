@@ -4,6 +4,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.Futures;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -43,6 +44,10 @@ final class LossRecorder {
 
   /** Returns once the gap is in the catalog. A load may hide it now, but can be reverted. */
   synchronized void record(Loss loss) {
+    if (loss.cause() == Gap.Cause.SNAPSHOT) {
+      recordSnapshot(loss);
+      return;
+    }
     if (isMoot(loss)) {
       return;
     }
@@ -80,6 +85,26 @@ final class LossRecorder {
     }
     open.accept(prefix + key, range);
     recorded.put(new Subject(loss), new Recorded(loss.resumesAt(), loss.watermark(), range));
+  }
+
+  /** Its key is the record's own, so that reading it again opens no second gap. */
+  private void recordSnapshot(Loss loss) {
+    int tableId = assignment.table().id();
+    TableHistory history = timeline.catalog().history(tableId);
+    String place = "offset %d of partition %d".formatted(loss.resumesAt(), loss.partition());
+    String key = "%ssnapshot at %s, %d".formatted(Gap.UNTRACED, place, loss.writtenBefore());
+    if (history.findGap(key) != null) {
+      return;
+    }
+    long now = timeline.now();
+    long end = loss.writtenBefore() > 0 ? Math.min(now, loss.writtenBefore()) : now;
+    TimeRange times = new TimeRange(LostTimes.firstDeletable(history, timeline.time()), end);
+    String detail = "%s has another snapshot from %s".formatted(assignment.kafka().topic(), place);
+    Futures.await(
+        timeline.submit(
+            Actor.CLUSTER,
+            null,
+            new Command.OpenGap(tableId, key, loss.cause(), times, loss.watermark(), detail)));
   }
 
   private boolean mayHaveDeletions() {
