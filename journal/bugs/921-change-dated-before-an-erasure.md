@@ -18,9 +18,9 @@ Each copy looks for a row since the erasure that has those hashes, and stores th
 **Remainder.** A deletion that finds no row leaves no note, so an older version that was replayed afterwards counted. Now an erased key's replayed change is marked, until its next change or a load.
 `LosslessTwinTest.suchAChangeBeatsAnOlderVersionThatIsReplayedAfterIt` shows it.
 
-**Left.** An older version that is read afterwards from another partition still counts, and `andOneThatIsReadAfterItFromAnotherPartition` is expected to fail.
-To mark it would mark every returned key. A note under the key's hash would do, and was not tried: shards place and split rows by the key itself.
+An older version that was read afterwards from another partition counted too. Now a change that finds no row leaves its provenance in `Companion.UNOPENED`, under 24 bits of a hash of its key and id.
+An erased key's row is marked unless it follows all such notes. Both children of a split keep them all. `andOneThatIsReadAfterItFromAnotherPartition` shows it.
 
 **Test.** `LosslessTwinTest`, for sources and views, posted and from a topic.
 
-**Cost.** Such an entry has a new prefix, at level 5 only. Applying it reads the entity's rows since the erasure once.
+**Cost.** Such an entry has a new prefix, at level 5 only. Applying it reads the entity's rows since the erasure once. It may store a note, and each later change of an erased key looks for those.

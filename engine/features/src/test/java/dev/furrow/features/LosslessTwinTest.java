@@ -21,7 +21,6 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.registry.Command;
-import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -330,7 +329,6 @@ class LosslessTwinTest extends Twins {
   }
 
   @Test
-  @KnownBug(failsWith = "sum after the other partition")
   void andOneThatIsReadAfterItFromAnotherPartition() {
     open(0, Level.NEWEST);
     maxFuture = HOUR;

@@ -27,7 +27,12 @@ public enum Companion {
    * Which entity has each row. A note is filed under a hash of its event's id, or in a view of its
    * record's key, and has the entity as its id.
    */
-  OWNERS;
+  OWNERS,
+  /**
+   * The provenance of an erased key's changes that found no row. A note is filed under a few bits
+   * of a hash, and has neither the key nor the id.
+   */
+  UNOPENED;
 
   private static final Companion[] ALL = values();
 

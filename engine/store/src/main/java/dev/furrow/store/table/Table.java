@@ -81,10 +81,10 @@ public final class Table {
     hasOnlyLoads = id >= 0;
   }
 
-  /** Watermarks, rejects and owners are about a whole shard. */
+  /** Watermarks, rejects, owners and unopened changes are about a whole shard. */
   private static boolean isByEntity(int id) {
     return Companion.of(id) instanceof Companion kind
-        ? kind != Companion.OWNERS
+        ? (kind != Companion.OWNERS && kind != Companion.UNOPENED)
         : (id >= 0 && id != TableSchema.REJECTS_ID);
   }
 
@@ -106,14 +106,15 @@ public final class Table {
   /**
    * A copy that has dropped an abandoned load notes none of its rows as moved. One that missed a
    * purge notes other rows as expired. One that has yet to trim its sibling's doubts ends more of
-   * its own. One that split later has more of its sibling's owners.
+   * its own. One that split later has more of its sibling's owners and unopened changes.
    */
   public boolean mayDiffer() {
     return Companion.of(id) == Companion.MOVED
         || Companion.of(id) == Companion.OUTDATED
         || Companion.of(id) == Companion.EXPIRED
         || Companion.of(id) == Companion.DOUBTED
-        || Companion.of(id) == Companion.OWNERS;
+        || Companion.of(id) == Companion.OWNERS
+        || Companion.of(id) == Companion.UNOPENED;
   }
 
   /** That of the table on whose rows it keeps notes, or else its own. */

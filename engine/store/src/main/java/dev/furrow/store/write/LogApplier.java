@@ -124,7 +124,7 @@ public final class LogApplier {
     lastAcceptedAt = acceptedAt;
     boolean stored =
         earlierAttempt(write, acceptedAt) instanceof EarlierAttempt.None
-            && store(acceptedAt, unerased(write, acceptedAt));
+            && storeUnerased(acceptedAt, write);
     if (stored && write.id() instanceof WriteId id) {
       recent.add(id, acceptedAt);
     }
@@ -153,14 +153,19 @@ public final class LogApplier {
     return new EarlierAttempt.None();
   }
 
-  private ShardWrite unerased(ShardWrite given, long acceptedAt) {
+  private boolean storeUnerased(long acceptedAt, ShardWrite given) {
     ShardWrite write = given.without(loads.erased(given.tableId()), acceptedAt);
     if (write.sealedChanges().size() == 0) {
-      return write;
+      return store(acceptedAt, write);
     }
     Table table = tables.getOrCreate(write.tableId());
-    return new SealedChanges(table, new Scans(table, health), Sight.at(acceptedAt, loads))
-        .open(write);
+    SealedChanges sealed =
+        new SealedChanges(table, new Scans(table, health), Sight.at(acceptedAt, loads));
+    boolean stored = store(acceptedAt, sealed.open(write));
+    if (stored) {
+      sealed.appendTo(tables, appender);
+    }
+    return stored;
   }
 
   private boolean store(long acceptedAt, ShardWrite write) {

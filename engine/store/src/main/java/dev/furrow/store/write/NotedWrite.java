@@ -80,16 +80,18 @@ final class NotedWrite {
   }
 
   /**
-   * Whether one of the {@link ErasedChanges} may have overtaken a replayed row. Those that find no
-   * row leave no trace, since nothing may be kept of an erased key.
+   * Whether one of the {@link ErasedChanges} may have overtaken a row. Level 4 kept no note of
+   * them, so a replayed row always may be.
    */
   boolean mayBeOvertakenUnseen(int row) {
     return rows.provenance(row) instanceof Provenance record
-        && record.isOutOfTurn()
         && !record.isPosted()
         && !rows.isRetraction(row)
         && ErasedChanges.mayMove(record)
-        && table.erased().erasedAt(rows.entity(row), acceptedAt) != Times.BEGINNING;
+        && table.erased().erasedAt(rows.entity(row), acceptedAt) != Times.BEGINNING
+        && (record.isOutOfTurn()
+            || !SealedChanges.rivalsOf(this, row, record).stream()
+                .allMatch(change -> change.precedes(noteOf(row, record))));
   }
 
   /** A row's entity and id at a time, as a retraction. */
