@@ -6,6 +6,11 @@
 
 **Cause.** `ViewAppender.undo` retracts or doubts that version when the change is stored, and 0.4.0 did neither.
 
-**Fix.** **Open**, with no attempt yet. A read could find it in the notes, if the store knew the declaration and its instant. Until then, load the view again.
+**Fix.** A read finds the later record in the notes, and marks the value: see `OldMoves`. Sending the row again, or a load, ends that. So it is for a row that 0.5.0 read before the declaration.
+The catalog keeps the instants at which a view's keys changed their meaning, so earlier reads keep their answers.
 
-**Test.** `UndoneCorrectionsTest.aRowThatWasDatedBackBeforeTheUpgradeIsMarked`, which is expected to fail.
+**Cost.** Reading a row that was accepted before the declaration also reads its entity's notes since then.
+
+**Left.** Rows of 0.3.0 have no notes. A retention that ends the earlier time takes the note, and so the mark.
+
+**Tests.** `UndoneCorrectionsTest.aRowThatWasDatedBackBeforeTheUpgradeIsMarked`, and the next.

@@ -506,6 +506,9 @@ final class TableChanges {
             .withFixedEntity(
                 setting("fixed_entity", old.fixedEntity(), declared.fixedEntity(), edits))
             .withOptional(setting("optional", old.optional(), declared.optional(), edits));
+    if (deliberation.since(Level.V0_5) && before.kind() == Table.Kind.STORED_VIEW) {
+      next = next.keyedAfter(old, deliberation.time);
+    }
     if (!deliberation.since(Level.V0_5)
         || deliberation.catalog.upgradeOf(before.id()) == Times.NEVER) {
       return next;

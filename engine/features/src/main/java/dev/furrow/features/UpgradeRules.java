@@ -18,9 +18,17 @@ import org.jspecify.annotations.Nullable;
  * @param earlyBuildBefore the same, in a cluster that ran an early build of release 0.3.0
  * @param unplacedBefore the rows that were accepted before this have no provenance
  * @param doubtsOrder whether a value that depends on the unknown order of a deletion is marked
+ * @param knownAt the instant whose rules these are
  */
 record UpgradeRules(
-    long unstampedBefore, long earlyBuildBefore, long unplacedBefore, boolean doubtsOrder) {
+    long unstampedBefore,
+    long earlyBuildBefore,
+    long unplacedBefore,
+    boolean doubtsOrder,
+    long knownAt) {
+  /** For this long a topic's reader may still go by the former definition. */
+  private static final long READERS_LAG = Times.MINUTE;
+
   static UpgradeRules of(ClusterRecord cluster, long knownAt) {
     return new UpgradeRules(
         beganAt(Level.V0_3, cluster, knownAt),
@@ -28,15 +36,19 @@ record UpgradeRules(
             ? cluster.stampedFrom()
             : Times.BEGINNING,
         beganAt(Level.V0_4, cluster, knownAt),
-        cluster.follows(Level.V0_4, knownAt));
+        cluster.follows(Level.V0_4, knownAt),
+        knownAt);
   }
 
   private static long beganAt(Level level, ClusterRecord cluster, long knownAt) {
     return cluster.follows(level, knownAt) ? cluster.levels().beganAt(level) : Times.BEGINNING;
   }
 
-  /** Whether a deletion of an earlier release may change what a reader has just found in a view. */
+  /** Whether an old deletion or move may change what a reader has just found in a view. */
   boolean doubts(@Nullable Slice found, int tableId, Read read, StoreReader reader, Sight sight) {
+    if (found != null && wasDatedBack(found, tableId, read, reader, sight)) {
+      return true;
+    }
     if (unstampedBefore == Times.BEGINNING
         && earlyBuildBefore == Times.BEGINNING
         && unplacedBefore == Times.BEGINNING) {
@@ -53,6 +65,22 @@ record UpgradeRules(
     return mayHideReturn
         || mayBeDeleted(unstampedBefore, found, table, read, reader, sight)
         || mayBeDeleted(earlyBuildBefore, found, table, read, reader, sight);
+  }
+
+  /** Only since level 5, and its view's word on keys, does a change retract such a row itself. */
+  private boolean wasDatedBack(
+      Slice found, int tableId, Read read, StoreReader reader, Sight sight) {
+    Table table = read.catalog().table(tableId);
+    long declaredAt =
+        table.stream() == null ? Times.NEVER : table.stream().keyedByRowSince(knownAt);
+    ClusterRecord cluster = read.catalog().cluster();
+    if (declaredAt == Times.NEVER || !cluster.follows(Level.V0_5, knownAt)) {
+      return false;
+    }
+    long since = Math.max(declaredAt, cluster.levels().beganAt(Level.V0_5));
+    return since > table.createdAt()
+        && found.acceptedAt(found.from()) < since + READERS_LAG
+        && reader.wasDatedBack(found, read.store(), tableId, read.entity(), sight);
   }
 
   /** Whether the value would differ, had a row of nulls from before that time been a deletion. */

@@ -173,4 +173,10 @@ public interface StoreReader {
    */
   boolean mayHideReturn(
       Slice found, long before, ShardStore store, int tableId, EntityKey entity, Sight sight);
+
+  /**
+   * Whether the key of what {@link #latest} has just found may have had a later record with an
+   * earlier time, which was read before keys named rows. The slice stays valid.
+   */
+  boolean wasDatedBack(Slice found, ShardStore store, int tableId, EntityKey entity, Sight sight);
 }

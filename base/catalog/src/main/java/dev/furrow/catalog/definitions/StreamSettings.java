@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param fixedEntity whether no update of a change feed gives a row to another entity
  * @param plain for a source from before release 0.4.0, the acceptance times at which its team says
  *     that it never was a change feed
+ * @param rekeyed when a view's keys began or ceased to name rows, oldest first
  */
 public record StreamSettings(
     @Nullable KafkaSettings kafka,
@@ -39,7 +40,8 @@ public record StreamSettings(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Lanes> lanes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> restarts,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean fixedEntity,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TimeRange plain) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TimeRange plain,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> rekeyed) {
   /** For this long a node that lags may still go by the old rule. */
   private static final long OLD_RULE_LASTS = Times.SECOND;
 
@@ -59,16 +61,38 @@ public record StreamSettings(
   public StreamSettings {
     sparse = List.copyOf(requireNonNullElse(sparse, List.of()));
     lanes = List.copyOf(requireNonNullElse(lanes, List.of()));
+    rekeyed = List.copyOf(requireNonNullElse(rekeyed, List.of()));
     restarts = List.copyOf(requireNonNullElse(restarts, List.of()));
   }
 
   public StreamSettings(@Nullable KafkaSettings kafka, long completeFrom, Watermark watermark) {
-    this(kafka, completeFrom, watermark, null, null, List.of(), List.of(), List.of(), null, null);
+    this(
+        kafka,
+        completeFrom,
+        watermark,
+        null,
+        null,
+        List.of(),
+        List.of(),
+        List.of(),
+        null,
+        null,
+        List.of());
   }
 
   public StreamSettings withFixedEntity(@Nullable Boolean isFixed) {
     return new StreamSettings(
-        kafka, completeFrom, watermark, optional, usual, sparse, lanes, restarts, isFixed, plain);
+        kafka,
+        completeFrom,
+        watermark,
+        optional,
+        usual,
+        sparse,
+        lanes,
+        restarts,
+        isFixed,
+        plain,
+        rekeyed);
   }
 
   /** Takes {@code fixed_entity: false} as the team's word, once and until it is taken back. */
@@ -90,7 +114,44 @@ public record StreamSettings(
         lanes,
         restarts,
         fixedEntity,
+        times,
+        rekeyed);
+  }
+
+  /** Notes the time, if these settings give a view's keys another meaning than the former did. */
+  public StreamSettings keyedAfter(StreamSettings former, long time) {
+    List<Long> times =
+        keysMayNameRows() == former.keysMayNameRows() ? rekeyed : append(rekeyed, time);
+    return new StreamSettings(
+        kafka,
+        completeFrom,
+        watermark,
+        optional,
+        usual,
+        sparse,
+        lanes,
+        restarts,
+        fixedEntity,
+        plain,
         times);
+  }
+
+  /** Since when a view's keys may have named rows, or {@link Times#NEVER} if they did not then. */
+  public long keyedByRowSince(long asOf) {
+    boolean did = keysMayNameRows();
+    int last = rekeyed.size() - 1;
+    for (; last >= 0 && rekeyed.get(last) > asOf; last--) {
+      did = !did;
+    }
+    if (!did) {
+      return Times.NEVER;
+    }
+    return last < 0 ? Times.BEGINNING : rekeyed.get(last);
+  }
+
+  private boolean keysMayNameRows() {
+    Boolean declared = kafka == null ? null : kafka.keyedByRow();
+    return Boolean.TRUE.equals(declared == null ? fixedEntity : declared);
   }
 
   public boolean isPlainAt(long asOf) {
@@ -99,12 +160,32 @@ public record StreamSettings(
 
   public StreamSettings withCompleteFrom(long time) {
     return new StreamSettings(
-        kafka, time, watermark, optional, usual, sparse, lanes, restarts, fixedEntity, plain);
+        kafka,
+        time,
+        watermark,
+        optional,
+        usual,
+        sparse,
+        lanes,
+        restarts,
+        fixedEntity,
+        plain,
+        rekeyed);
   }
 
   public StreamSettings withOptional(@Nullable List<String> fields) {
     return new StreamSettings(
-        kafka, completeFrom, watermark, fields, usual, sparse, lanes, restarts, fixedEntity, plain);
+        kafka,
+        completeFrom,
+        watermark,
+        fields,
+        usual,
+        sparse,
+        lanes,
+        restarts,
+        fixedEntity,
+        plain,
+        rekeyed);
   }
 
   public StreamSettings withUsual(UsualFields fields) {
@@ -118,19 +199,40 @@ public record StreamSettings(
         lanes,
         restarts,
         fixedEntity,
-        plain);
+        plain,
+        rekeyed);
   }
 
   public StreamSettings withSparse(String field) {
     List<String> all = append(sparse, field);
     return new StreamSettings(
-        kafka, completeFrom, watermark, optional, usual, all, lanes, restarts, fixedEntity, plain);
+        kafka,
+        completeFrom,
+        watermark,
+        optional,
+        usual,
+        all,
+        lanes,
+        restarts,
+        fixedEntity,
+        plain,
+        rekeyed);
   }
 
   /** In place of all that release 0.3.0 kept about fields. */
   public StreamSettings presuming(List<String> fields) {
     return new StreamSettings(
-        kafka, completeFrom, watermark, null, null, fields, lanes, restarts, fixedEntity, plain);
+        kafka,
+        completeFrom,
+        watermark,
+        null,
+        null,
+        fields,
+        lanes,
+        restarts,
+        fixedEntity,
+        plain,
+        rekeyed);
   }
 
   /**
@@ -153,7 +255,8 @@ public record StreamSettings(
         numbers.equals(lanesAt(time)) ? lanes : append(lanes, new Lanes(time, numbers, used)),
         !staysWithoutTopic && voidsWatermarks(topic, rule) ? append(restarts, time) : restarts,
         fixedEntity,
-        plain);
+        plain,
+        rekeyed);
   }
 
   /** A topic's lanes are its partitions, so they can't be exchanged for new ones. */

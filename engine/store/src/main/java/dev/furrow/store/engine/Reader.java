@@ -22,6 +22,7 @@ import dev.furrow.store.read.LatestRows;
 import dev.furrow.store.read.MovedRows;
 import dev.furrow.store.read.OldDeletions;
 import dev.furrow.store.read.OldDoubles;
+import dev.furrow.store.read.OldMoves;
 import dev.furrow.store.read.OutdatedRows;
 import dev.furrow.store.read.Prefetcher;
 import dev.furrow.store.read.RejectMarkFinder;
@@ -65,6 +66,7 @@ public final class Reader implements StoreReader {
   private ChangeFinder changes;
   private ValueFinder latest;
   private OldDeletions oldDeletions;
+  private OldMoves oldMoves;
   private MovedRows moved;
   private OutdatedRows outdated;
   private OldDoubles oldDoubles;
@@ -119,6 +121,7 @@ public final class Reader implements StoreReader {
     events = new EventFinder(residentOnly);
     changes = new ChangeFinder(residentOnly, events);
     latest = new ValueFinder(residentOnly);
+    oldMoves = new OldMoves(residentOnly);
     oldDeletions = new OldDeletions(residentOnly);
     moved = new MovedRows(residentOnly);
     outdated = new OutdatedRows(residentOnly);
@@ -154,6 +157,7 @@ public final class Reader implements StoreReader {
       hasJudged = false;
       judgesHold =
           oldDeletions.release()
+              + oldMoves.release()
               + moved.release()
               + outdated.release()
               + oldDoubles.release()
@@ -449,6 +453,15 @@ public final class Reader implements StoreReader {
                 eventTime,
                 sight,
                 onLongWork);
+  }
+
+  @Override
+  public boolean wasDatedBack(
+      Slice found, ShardStore store, int tableId, EntityKey entity, Sight sight) {
+    Table table = ((FolderStore) store).tableAt(tableId, sight);
+    return !wasCached
+        && table.has(Companion.RECORDS)
+        && judging(oldMoves).castDoubtOn(found, table, entity, sight, onLongWork);
   }
 
   @Override

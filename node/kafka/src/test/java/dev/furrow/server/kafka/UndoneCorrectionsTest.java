@@ -8,7 +8,6 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.features.Status;
 import dev.furrow.features.Values;
-import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -157,7 +156,6 @@ class UndoneCorrectionsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "amount that was dated back at level 4")
   void aRowThatWasDatedBackBeforeTheUpgradeIsMarked(@TempDir Path folder) {
     node.close();
     node = new OneShardNode(folder, topic, new Random(1), Level.V0_4);
@@ -171,6 +169,35 @@ class UndoneCorrectionsTest {
     assertThat(amount(1, node.now()))
         .as("amount that was dated back at level 4")
         .isIn("7", "marked");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V0_4", "V0_5"})
+  void onlySuchARowIsMarkedFromTheDeclarationUntilItIsSentAgain(Level first, @TempDir Path folder) {
+    node.close();
+    node = new OneShardNode(folder, topic, new Random(1), first);
+    defineView("");
+    send(2, DAY_AGO - Times.HOUR, 7);
+    LongStream.of(1, 2, 3).forEach(borrower -> send(borrower, DAY_AGO, 9000));
+    send(1, DAY_AGO - Times.HOUR, 7);
+    topic.send("another row", row(3, DAY_AGO - Times.HOUR, 7), node.now());
+    catchUp();
+    if (first == Level.V0_4) {
+      node.upgrade();
+      catchUp();
+    }
+    long undeclaredAt = node.now();
+    node.pass(Times.SECOND);
+
+    defineView("keyed_by_row: true,");
+    catchUp();
+
+    assertThat(amount(1, undeclaredAt, undeclaredAt)).isEqualTo("9000");
+    assertThat(LongStream.of(1, 2, 3).mapToObj(borrower -> amount(borrower, node.now())))
+        .containsExactly("marked", "9000", "9000");
+    send(1, DAY_AGO - Times.HOUR, 7);
+    catchUp();
+    assertThat(amount(1, node.now())).isEqualTo("7");
   }
 
   private void define(String sourceOrViewsKafka) {
@@ -219,7 +246,11 @@ class UndoneCorrectionsTest {
   }
 
   private String amount(long borrower, long time) {
-    Values values = node.values(List.of("shown@v1:amount"), borrower, time, node.now());
+    return amount(borrower, time, node.now());
+  }
+
+  private String amount(long borrower, long time, long asOf) {
+    Values values = node.values(List.of("shown@v1:amount"), borrower, time, asOf);
     return values.isDegraded(0) || values.status(0) == Status.NOT_AVAILABLE
         ? "marked"
         : "" + values.boxed(0);
