@@ -4,8 +4,10 @@
 
 **How it showed.** Records had their rows' times as timestamps. An entity was deleted, the topic grew, and the entity returned in another partition. It was a plain `missing`.
 
-**Cause.** In 192, it seems, `ViewAppender.judgeReturns` doubts only rows dated before a deletion, though an entity's takes later ones too. In 803 a load ended the mark, which is not traced.
+**Cause.** An entity's deletion takes rows of any time, but `ViewAppender.judgeReturns` doubts only those that are dated before it. A read tries two orders, and without timestamps both may be wrong.
 
-**Fix.** **Open**, with no attempt yet.
+**Fix.** `UntimedDeletions` marks a read where such a deletion and a row have no order. A record that is known to follow both ends the mark, as does a later post, or a later load of the row's time.
 
-**Test.** `anEntitysUntimedDeletionTakesNoRowOfAnotherPartitionUnmarked`, which is expected to fail.
+**Cost.** One more pass over the notes that a read of a deleted entity has fetched already.
+
+**Test.** `anEntitysUntimedDeletionTakesNoRowOfAnotherPartitionUnmarked`, with both seeds.

@@ -32,5 +32,5 @@ With its default flattening or its envelope, every value was marked.
 It has only JSON and one shard. It allows a view a null where a later-dated row of another key was deleted.
 
 It now excuses a mark only by what has happened, mostly to that borrower. Of seeds 1-1000 of each of ten kinds, 8 failed. Two are [1250](1250-untimed-deletion-of-an-entity.md).
-Six have the right value with a mark that is not traced: 805 with ties, and 138, 359, 600, 712 and 782 with files.
+Six have the right value with [a mark](1251-needless-marks-from-unlinkings.md): 805 with ties, and 138, 359, 600, 712 and 782 with files.
 It still excuses one mark that timestamps could spare: that of a post which is dated before an unread deletion.

@@ -16,7 +16,6 @@ public final class Rivals {
     IN_DOUBT
   }
 
-  /** The last of each partition, and the last that was posted. */
   private final List<Note> heads = new ArrayList<>(1);
 
   public static Rivals of(Collection<Note> notes) {
@@ -35,6 +34,11 @@ public final class Rivals {
 
   public void addAll(Rivals later) {
     later.heads.forEach(this::add);
+  }
+
+  /** The last of each partition, and the last that was posted. */
+  public List<Note> heads() {
+    return List.copyOf(heads);
   }
 
   public Verdict judge(Note note) {

@@ -315,6 +315,7 @@ public final class ValueFinder {
             : asWritten;
     isInDoubt =
         served.buriesRow()
+            || search.hasUntimedDeletion(found, all)
             || !haveSameValues(found, asWritten, table)
             || !haveSameValues(found, sliceOf(served.asAccepted()), table);
     return found;
@@ -360,11 +361,18 @@ public final class ValueFinder {
       if (deletions.stream().anyMatch(deletion -> deletion.time() >= time)) {
         return false;
       }
-      Steps.Served served = play(time, notesFrom(time));
+      List<Note> noted = notesFrom(time);
+      Steps.Served served = play(time, noted);
       return served.asWritten() instanceof Version version
+          && !hasUntimedDeletion(row, noted)
           && version.equals(served.asAccepted())
           && version.time() == time
           && haveSameValues(row, sliceOf(version), table);
+    }
+
+    boolean hasUntimedDeletion(@Nullable BlockSlice served, List<Note> noted) {
+      return UntimedDeletions.castDoubtOn(
+          served, noted, table.loads(sight.loads()), sight.acceptedBy());
     }
 
     List<Note> notesFrom(long time) {

@@ -121,8 +121,13 @@ final class RowOwners {
         && (record.kind() == Kind.CHANGE
             || (record.role().mayNameRow() && record.key() != Provenance.NO_KEY))) {
       Provenance live = write.loadId() == LoadState.STREAMED ? record : LOADED;
+      Link link = new Link(handleOf(row), rows.entity(row).text());
+      if (doubts.get(link) instanceof Row doubt
+          && (record.isOfSource() || doubt.eventTime() == rows.eventTime(row))) {
+        doubts.remove(link);
+      }
       note(
-          new Link(handleOf(row), rows.entity(row).text()),
+          link,
           rows.eventTime(row),
           rows.isRetraction(row) && !live.equals(LOADED) ? record.as(Kind.ROW_DELETED) : live);
     }
@@ -168,11 +173,6 @@ final class RowOwners {
     notes.add(note.id(link.entity));
     if (holdings.get(link.handle) instanceof Map<String, Holding> byEntity) {
       byEntity.merge(link.entity, new Holding(time, acceptedAt, record), Holding::then);
-      if (!record.isDeletion()
-          && doubts.get(link) instanceof Row doubt
-          && (record.isOfSource() || doubt.eventTime() == time)) {
-        doubts.remove(link);
-      }
     }
   }
 

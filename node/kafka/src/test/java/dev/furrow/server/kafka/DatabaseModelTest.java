@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each value equals that of the database whose changes feed its table, or is marked. None is marked
@@ -137,10 +138,27 @@ class DatabaseModelTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {192, 803})
+  void anEntitysUntimedDeletionTakesNoRowOfAnotherPartitionUnmarked(
+      int seed, @TempDir Path folder) {
+    try (Story story = new Story(folder, seed, Writers.CONNECTOR_KEYED_BY_ENTITY)) {
+      story.play();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 782})
+  void aDeletionEndsTheDoubtOfAnUnlinkingInItsWrite(int seed, @TempDir Path folder) {
+    try (Story story = new Story(folder, seed, Writers.CONNECTOR_THEN_FILES)) {
+      story.play();
+    }
+  }
+
   @Test
-  @KnownBug(failsWith = "isMarked=false")
-  void anEntitysUntimedDeletionTakesNoRowOfAnotherPartitionUnmarked(@TempDir Path folder) {
-    try (Story story = new Story(folder, 192, Writers.CONNECTOR_KEYED_BY_ENTITY)) {
+  @KnownBug(failsWith = "isMarked=true")
+  void aRowThatIsDeletedInEitherOrderWithAnUnlinkingHasNoMark(@TempDir Path folder) {
+    try (Story story = new Story(folder, 805, Writers.CONNECTOR_WITH_TIES)) {
       story.play();
     }
   }
