@@ -6,7 +6,7 @@
 
 **Cause.** `Interruptions` joined those that lay within 30 s of each other into one, which never ended and excused every feed that stopped during it.
 
-**Fix.** It keeps its last 64 apart. A feed's time runs from the one that stopped it, and stands still only during later outages. A failover is none.
+**Fix.** They are kept apart, now by [the rule of 1233](1233-restart-excuses-a-dead-feed.md). A feed's time runs from the one that stopped it, and stands still only during later outages. A failover is none.
 
 **Test.** `InterruptionsTest.aNodeThatKeepsFailingExcusesNoFeedForLong`.
 

@@ -12,7 +12,4 @@
 
 **Tests.** `OutageLagTest` and `InterruptionsTest`.
 
-**Cost.** Within five minutes of an interruption, a stale refusal looks up two past watermarks, or up to 256 if its feed has long been behind.
-
-**After a restart** a node had forgotten its interruptions, so its replay could fail a candidate. For a moment that it missed or forgot, it now goes by the registry's outages.
-From level 5 on a change of primary is among them, with no length, at most once in 5 s. The registry can't tell a planned one from a failure, so both excuse a feed that stopped just then. `OutageLagTest.thatOutlastsARestart` and `CutsTest` show it.
+**Replaced** by [the rule of 1233](1233-restart-excuses-a-dead-feed.md), which follows no watermark back and needs no node's memory.

@@ -9,6 +9,6 @@
 **Second fix.** At an outage's edges the stream alone is too far behind, and those requests counted. No replay can see an outage, but the refusing node can. `Interruptions` adds a note to the refusal
 if the feed kept up until the node lost touch, restarted or saw another fail, and has yet to get past that time. `Blame` reads the note in the log.
 
-**Cost.** A feed that dies during an outage counts against its version 30 s to five minutes later. One that is past the outage and still catching up counts at once.
+**Replaced** by [the rule of 1233](1233-restart-excuses-a-dead-feed.md). The note remains.
 
 **Tests.** `BlameTest` and `InterruptionsTest`. Frozen nodes no longer show it, since a node that is out of touch now refuses a score before it is logged.

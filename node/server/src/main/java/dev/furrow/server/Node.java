@@ -362,15 +362,7 @@ final class Node implements AutoCloseable {
     serve(new ManifestRoutes(timeline));
     HoldoutScorer holdouts = new HoldoutScorer(timeline, workers, models, training);
     ShadowReplay shadow =
-        new ShadowReplay(
-            timeline,
-            calls,
-            workers,
-            models,
-            evaluators,
-            gatherer,
-            scoring.interruptions(),
-            decisions);
+        new ShadowReplay(timeline, calls, workers, models, evaluators, gatherer, decisions);
     Baselines baselines = new Baselines(timeline, shards, calls, workers);
     serve(new GateRoutes(timeline, changes, largeBodies, holdouts, shadow, baselines));
     own(new Monitors(timeline, shadow, baselines, models, rehearsals, accounts, fetchFirst::await));

@@ -71,7 +71,6 @@ public final class ShadowReplay {
   private final DecisionSearch log;
   private final Evaluators evaluators;
   private final Gatherer gatherer;
-  private final Interruptions interruptions;
   private final ShardCall<byte[], byte[]> inShard;
 
   public ShadowReplay(
@@ -81,9 +80,7 @@ public final class ShadowReplay {
       Models models,
       Evaluators evaluators,
       Gatherer gatherer,
-      Interruptions interruptions,
       DecisionSearch log) {
-    this.interruptions = interruptions;
     this.gatherer = gatherer;
     this.timeline = timeline;
     this.log = log;
@@ -298,7 +295,8 @@ public final class ShadowReplay {
             .formatted(
                 lag.table().isEmpty() ? "the cluster's time" : lag.table(),
                 Durations.formatMicros(tolerated));
-    return interruptions.explain(timeline, store, asked.entity(), asked.time(), lag, tolerated)
+    return Interruptions.explain(
+            timeline.catalog(), store, asked.entity(), asked.time(), lag, tolerated)
         ? Interruptions.blamedIn(text)
         : text;
   }

@@ -59,7 +59,6 @@ public final class Scoring implements RouteGroup {
   private final ShardCall<byte[], byte[]> onAnyCopy;
   private final ShardCall<byte[], byte[]> atSharedInstant;
   private final OwnDisk ownDisk;
-  private final Interruptions interruptions = new Interruptions(System.nanoTime());
   private final Holders holders = new Holders();
   private final RecentCalls recentCalls = new RecentCalls();
   private final Forwarding forwarding;
@@ -86,7 +85,6 @@ public final class Scoring implements RouteGroup {
     this.log = log;
     this.disclosures = disclosures;
     ownDisk = calls.ownDisk();
-    timeline.subscribe(_ -> interruptions.lookAt(timeline));
     forwarding = new Forwarding(metrics);
     onAnyCopy =
         calls.cancellable(
@@ -103,10 +101,6 @@ public final class Scoring implements RouteGroup {
               return answerForwarded(
                   shard, store, () -> Question.decode(in.sized()).sharing(in.int64()), ticket);
             });
-  }
-
-  public Interruptions interruptions() {
-    return interruptions;
   }
 
   @Override
@@ -318,8 +312,8 @@ public final class Scoring implements RouteGroup {
 
   private CompletableFuture<byte[]> refuse(Assessment assessment, FurrowException stale) {
     boolean isOurs =
-        interruptions.explain(
-            timeline,
+        Interruptions.explain(
+            timeline.catalog(),
             assessment.store(),
             assessment.question().request().entity(),
             assessment.asOf(),

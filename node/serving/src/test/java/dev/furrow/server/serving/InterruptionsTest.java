@@ -1,52 +1,68 @@
 package dev.furrow.server.serving;
 
+import static dev.furrow.core.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.catalog.Restores;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
+/** Times are in seconds. */
 class InterruptionsTest {
-  private static final long SECOND = 1_000_000_000;
+  private final List<TimeRange> outages = new ArrayList<>();
+  private Restores restores = Restores.NONE;
 
-  private final Interruptions seen = new Interruptions(0);
-  private List<TimeRange> recorded = List.of();
-
-  private void wellBetween(int from, int to, int liveNodes) {
-    IntStream.rangeClosed(from, to).forEach(second -> seen.noteWell(second * SECOND, liveNodes));
+  private void outage(int from, int to) {
+    outages.add(new TimeRange(from * SECOND, to * SECOND));
   }
 
-  private boolean excusesAt(int now, int watermark) {
+  private void failover(int at) {
+    outage(at, at);
+  }
+
+  /** For a feed that was current until it stopped. */
+  private boolean excusesAt(int now, int stoppedAt) {
+    return excusesAt(now, 5, time -> Math.min(time, stoppedAt));
+  }
+
+  private boolean excusesAt(int now, int tolerated, LongUnaryOperator watermarkAt) {
+    long lag = now - watermarkAt.applyAsLong(now);
+    assertThat(lag).isGreaterThan(tolerated);
     return Interruptions.explain(
-        seen.knownAt(now * SECOND, now * Times.SECOND, recorded),
+        Interruptions.recorded(outages, restores),
+        time -> watermarkAt.applyAsLong(time / SECOND) * SECOND,
         now * SECOND,
-        (now - watermark) * Times.SECOND,
-        5 * Times.SECOND);
+        lag * SECOND,
+        tolerated * SECOND);
   }
 
   @Test
   void anOutageExcusesOnlyTheFeedsThatItStoppedAndNotForLong() {
-    wellBetween(0, 1_000, 1);
     assertThat(excusesAt(1_000, 990)).isFalse();
-    assertThat(excusesAt(1_014, 999)).isTrue();
 
-    wellBetween(1_014, 1_022, 1);
+    outage(1_000, 1_014);
+    assertThat(excusesAt(1_014, 999)).isTrue();
     assertThat(excusesAt(1_022, 999)).isTrue();
     assertThat(excusesAt(1_022, 990)).as("stopped before").isFalse();
     assertThat(excusesAt(1_022, 1_016)).as("stopped afterwards").isFalse();
-
-    wellBetween(1_023, 1_050, 1);
     assertThat(excusesAt(1_050, 999)).as("never came back").isFalse();
   }
 
   @Test
+  void aLaterOutageExcusesNoEarlierLag() {
+    outage(1_000, 1_014);
+
+    assertThat(excusesAt(990, 5, time -> time < 995 ? Math.min(time, 980) : time)).isFalse();
+  }
+
+  @Test
   void aNodeThatKeepsFailingExcusesNoFeedForLong() {
-    wellBetween(0, 999, 3);
     for (int second = 1_000; second < 1_080; second += 8) {
-      wellBetween(second, second + 3, 2);
-      wellBetween(second + 4, second + 7, 3);
+      failover(second);
     }
     assertThat(excusesAt(1_079, 1_070)).isTrue();
     assertThat(excusesAt(1_079, 1_020)).as("dead for a minute").isFalse();
@@ -54,49 +70,66 @@ class InterruptionsTest {
 
   @Test
   void aSecondOutageDoesNotUseUpAFeedsTime() {
-    wellBetween(0, 1_000, 1);
-    wellBetween(1_010, 1_015, 1);
-    wellBetween(1_600, 1_950, 1);
+    outage(1_000, 1_010);
+    outage(1_015, 1_600);
+
     assertThat(excusesAt(1_800, 999)).isTrue();
     assertThat(excusesAt(1_950, 999)).isFalse();
   }
 
   @Test
-  void aNodeExcusesNoRequestFromWhileItWasAway() {
-    wellBetween(0, 1_000, 1);
-    wellBetween(2_000, 2_010, 1);
-    assertThat(excusesAt(-60, -600)).isFalse();
-    assertThat(excusesAt(1_900, 1_100)).isFalse();
+  void aLongOutageExcusesNoFeedThatWasNotDelivering() {
+    outage(400, 930);
+
+    assertThat(excusesAt(940, 400)).isTrue();
+    assertThat(excusesAt(940, 300)).as("stopped before").isFalse();
+    assertThat(Interruptions.explain(outages, _ -> Long.MIN_VALUE, 940 * SECOND, Long.MAX_VALUE, 0))
+        .as("never delivered")
+        .isFalse();
+    assertThat(Interruptions.explain(outages, time -> time, 940 * SECOND, 640 * SECOND, 0))
+        .as("a view that stopped before")
+        .isFalse();
   }
 
   @Test
-  void theRegistrysRecordStandsInBeforeItsStartAndWhileItWasAway() {
-    wellBetween(0, 1_000, 3);
-    wellBetween(2_000, 2_010, 3);
-    long failover = 1_002 * Times.SECOND;
-    recorded =
-        List.of(
-            new TimeRange(-600 * Times.SECOND, -70 * Times.SECOND),
-            new TimeRange(failover, failover));
+  void aFailoverExcusesAFeedThatStoppedJustThen() {
+    failover(1_002);
 
-    assertThat(excusesAt(-60, -600)).isTrue();
-    assertThat(excusesAt(-60, -700)).as("stopped before").isFalse();
+    assertThat(excusesAt(1_003, 996)).isTrue();
     assertThat(excusesAt(1_010, 1_000)).isTrue();
     assertThat(excusesAt(1_100, 1_000)).as("never came back").isFalse();
   }
 
   @Test
-  void soDoARestartAndAFailover() {
-    wellBetween(0, 10, 1);
-    assertThat(excusesAt(10, -3_600)).isTrue();
-    assertThat(
-            Interruptions.explain(
-                seen.knownAt(10 * SECOND, 0, recorded), 10 * SECOND, Long.MAX_VALUE, 0))
-        .as("never delivered")
-        .isFalse();
+  void aRollingRestartExcusesNoFeedThatDiedBefore() {
+    List.of(1_020, 1_030, 1_040).forEach(this::failover);
 
-    wellBetween(11, 1_000, 3);
-    wellBetween(1_001, 1_003, 2);
-    assertThat(excusesAt(1_003, 996)).isTrue();
+    assertThat(excusesAt(1_041, 1_000)).isFalse();
+  }
+
+  @Test
+  void aFeedThatUsuallyUsesMostOfItsToleranceIsExcusedWhileItCatchesUp() {
+    outage(1_000, 1_025);
+
+    for (int delay = 1; delay <= 30; delay++) {
+      long usual = delay;
+      LongUnaryOperator feed =
+          time -> Math.min(time, 1_000 + 2 * Math.max(0, time - 1_035)) - usual;
+      for (int now = 1_035; now <= 1_055 && now - feed.applyAsLong(now) > 30; now++) {
+        assertThat(excusesAt(now, 30, feed)).as("%d s behind, at %d", delay, now).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aRestoreLastsFromItsBackupToItsConfirmation() {
+    restores = restores.plus(new Restores.Restore(1_000 * SECOND, 2_000 * SECOND, Times.NEVER));
+    outage(2_100, 2_110);
+    assertThat(excusesAt(4_000, 999)).isTrue();
+
+    restores = restores.allConfirmed(5_000 * SECOND);
+    assertThat(excusesAt(5_290, 999)).isTrue();
+    assertThat(excusesAt(5_001, 990)).as("stopped before the backup").isFalse();
+    assertThat(excusesAt(5_310, 999)).as("never came back").isFalse();
   }
 }

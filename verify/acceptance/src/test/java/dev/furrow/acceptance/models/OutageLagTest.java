@@ -13,6 +13,8 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -30,8 +32,12 @@ class OutageLagTest {
   private static final String EXCUSE = "the cluster itself was just interrupted";
 
   private static Owner owner;
+  private static Map<String, String> refusals;
 
-  /** Both streams stop with the node. Then only `clicks` gets past the outage, and still lags. */
+  /**
+   * `visits` dies early. `logins` and `clicks` stop with the node. Then only `clicks` gets past the
+   * outage, and still lags. All requests are made here, since an excuse runs out.
+   */
   @BeforeAll
   static void interrupt() {
     owner = Owner.of(CLUSTER);
@@ -39,6 +45,9 @@ class OutageLagTest {
     define("sales", "merchant", "caught_up");
     define("logins", "borrower", "event_time");
     define("clicks", "borrower", "event_time");
+    define("visits", "borrower", "event_time");
+    serve("dead", "visits", "payments");
+    long diedAt = Times.wallClock();
     serve("several", "logins", "sales");
     serve("gradual", "clicks", "payments");
     serve("gated", "payments", "sales");
@@ -48,12 +57,17 @@ class OutageLagTest {
     score("gated").orThrow();
     awaitGateRunOn(1);
 
+    awaitClock(diedAt + 12 * Times.SECOND);
     beat();
     restart();
     await().atMost(Duration.ofMinutes(1)).until(() -> score("gradual").text().contains(EXCUSE));
     long pastTheOutage = Times.wallClock() + Times.SECOND;
+    await().atMost(Duration.ofMinutes(1)).until(() -> score("gated").succeeded());
     awaitClock(pastTheOutage + 7 * Times.SECOND);
     owner.client().heartbeat("clicks", pastTheOutage);
+    refusals =
+        Stream.of("gradual", "several", "dead")
+            .collect(Collectors.toMap(model -> model, model -> score(model).text()));
   }
 
   @AfterAll
@@ -63,18 +77,21 @@ class OutageLagTest {
 
   @Test
   void aModelOfSeveralEntitiesIsExcused() {
-    assertThat(score("several").text()).contains(EXCUSE);
+    assertThat(refusals.get("several")).contains(EXCUSE);
   }
 
   @Test
   void aFeedIsExcusedUntilItHasCaughtUp() {
-    assertThat(score("gradual").text()).contains(EXCUSE);
+    assertThat(refusals.get("gradual")).contains(EXCUSE);
+  }
+
+  @Test
+  void aFeedThatDiedBeforeTheRestartIsNotExcused() {
+    assertThat(refusals.get("dead")).contains("visits is").doesNotContain(EXCUSE);
   }
 
   @Test
   void aCandidateIsExcusedThoughTheHolderAnswered() {
-    await().atMost(Duration.ofMinutes(1)).until(() -> score("gated").succeeded());
-
     JsonNode result = awaitGateRunOn(2);
 
     assertThat(result.get("evidence").asString()).contains("0 of 1 recent requests failed");
@@ -84,10 +101,11 @@ class OutageLagTest {
   @Test
   @Order(Integer.MAX_VALUE)
   void thatOutlastsARestart() {
-    await().atMost(Duration.ofMinutes(1)).until(() -> score("gated").succeeded());
     awaitGateRunOn(2);
     restart();
-    await().atMost(Duration.ofMinutes(1)).until(() -> score("several").text().contains(EXCUSE));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> score("several").text().contains("logins is"));
 
     assertThat(awaitGateRunOn(2).get("passed").asBoolean())
         .as("the gate after a second restart")
@@ -122,6 +140,9 @@ class OutageLagTest {
   private static void serve(String model, String source, String other) {
     int version = owner.registerApproved(model, manifest(source, other));
     beat();
+    if (source.equals("visits")) {
+      owner.client().heartbeat(source, Times.wallClock());
+    }
     owner.client().promote(model, Promotion.of(version));
   }
 
