@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.Ticket;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ class HeavyScoresTest {
 
   @Test
   void anEndlessScoreIsRefusedAndThenNotTriedButOneThatOnlyWaitedIs() {
-    long beganAt = System.nanoTime();
+    long beganAt = soon();
     CompletableFuture<Integer> endless =
         scores.run(
             "giant",
@@ -34,9 +35,14 @@ class HeavyScoresTest {
 
     assertThatThrownBy(endless::join).hasMessageContaining("use approx_distinct");
     assertThatThrownBy(behind::join).hasMessageContaining("use approx_distinct");
-    assertThat(scores.run("other", System.nanoTime(), thread, Ticket.CLUSTER, _ -> "done").join())
+    assertThat(scores.run("other", soon(), thread, Ticket.CLUSTER, _ -> "done").join())
         .isEqualTo("done");
     assertThat(scores.isRefused(() -> "giant")).isTrue();
     assertThat(scores.isRefused(() -> "other")).isFalse();
+  }
+
+  /** So that a thread that is slow to start still has a fair turn. */
+  private static long soon() {
+    return System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
   }
 }
