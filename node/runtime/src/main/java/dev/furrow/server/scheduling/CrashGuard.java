@@ -31,7 +31,26 @@ public final class CrashGuard {
   /** What {@code status} says of a suspect. */
   public record Problem(String job, String problem) {}
 
-  private record Pause(Suspect suspect, long until) {}
+  /** For a node that is back to tell of its crash. */
+  private static final long TO_TELL = 10 * Times.SECOND;
+
+  /**
+   * @param holds until when it waits for each node that has gone down since its own end
+   */
+  private record Pause(Suspect suspect, long ownEnd, Map<String, Long> holds) {
+    long until() {
+      return holds.values().stream().reduce(ownEnd, Math::max);
+    }
+
+    void follow(Set<String> wereLive, Set<String> live, long now) {
+      holds.replaceAll((node, end) -> live.contains(node) ? Math.min(end, now + TO_TELL) : end);
+      for (String node : wereLive) {
+        if (ownEnd <= now && !live.contains(node)) {
+          holds.put(node, now + suspect.pause());
+        }
+      }
+    }
+  }
 
   private final LongSupplier clock;
   private final Map<Job, Pause> pauses = new HashMap<>();
@@ -57,7 +76,7 @@ public final class CrashGuard {
   }
 
   private Suspect blamed(Job job) {
-    return pauses.get(job) instanceof Pause(Suspect known, _)
+    return pauses.get(job) instanceof Pause(Suspect known, _, _)
         ? known.with(known.crashes() + 1, clock.getAsLong())
         : new Suspect(job, 1, clock.getAsLong());
   }
@@ -108,7 +127,7 @@ public final class CrashGuard {
   public synchronized @Nullable String whyPaused(List<Job> jobs) {
     long now = review();
     for (Job job : jobs) {
-      if (pauses.get(job) instanceof Pause pause && pause.until > now) {
+      if (pauses.get(job) instanceof Pause pause && pause.until() > now) {
         return job + ": " + describe(pause, now);
       }
     }
@@ -147,13 +166,14 @@ public final class CrashGuard {
     boolean hasChanged = false;
     for (Suspect suspect : suspects) {
       boolean isKnown =
-          pauses.get(suspect.job()) instanceof Pause(Suspect known, _)
+          pauses.get(suspect.job()) instanceof Pause(Suspect known, _, _)
               && known.at() >= suspect.at();
       if (!isKnown && !suspect.isForgottenAt(now)) {
-        Pause pause = new Pause(suspect, Math.min(now, suspect.at()) + suspect.pause());
+        Pause pause =
+            new Pause(suspect, Math.min(now, suspect.at()) + suspect.pause(), new HashMap<>());
         pauses.put(suspect.job(), pause);
         hasChanged = true;
-        if (pause.until > now) {
+        if (pause.until() > now) {
           LOG.warn("{}: {}", suspect.job(), describe(pause, now));
         }
       }
@@ -169,17 +189,14 @@ public final class CrashGuard {
 
   /**
    * Returns the time. A node that goes down may have been trying a suspect, so those that had
-   * resumed pause again: it can say so only once it is back.
+   * resumed pause again, until it is back and can say so.
    */
   private long review() {
     long now = clock.getAsLong();
     Set<String> live = liveNodes.get();
     if (!pauses.isEmpty()) {
       pauses.values().removeIf(pause -> pause.suspect.isForgottenAt(now));
-      if (!live.containsAll(lastLive)) {
-        pauses.replaceAll(
-            (_, old) -> old.until > now ? old : new Pause(old.suspect, now + old.suspect.pause()));
-      }
+      pauses.values().forEach(pause -> pause.follow(lastLive, live, now));
     }
     lastLive = live;
     return now;
@@ -190,6 +207,8 @@ public final class CrashGuard {
     return "it was under way when a node crashed%s, and may be the cause (see that node's log); %s"
         .formatted(
             crashes == 1 ? "" : ", " + crashes + " times",
-            pause.until > now ? "it waits until " + Times.format(pause.until) : "it has resumed");
+            pause.until() > now
+                ? "it waits until " + Times.format(pause.until())
+                : "it has resumed");
   }
 }

@@ -108,6 +108,27 @@ class CrashGuardTest {
   }
 
   @Test
+  void aSuspectResumesOnceTheNodesThatWentDownAreBackWithoutNews() {
+    guard.learn(List.of(new Suspect(PURGE.getFirst(), 4, now)));
+    assertThat(waitsAMinuteAfter("a", "b", "c")).isTrue();
+    assertThat(waitsAMinuteAfter("a", "b")).isTrue();
+    assertThat(waitsAMinuteAfter("a", "b", "c")).as("its own pause").isTrue();
+    now += Times.HOUR;
+    assertThat(waitsAMinuteAfter("a", "b")).isTrue();
+    assertThat(waitsAMinuteAfter("a", "c")).isTrue();
+    guard.watch(() -> Set.of("a", "b", "c"));
+    assertThat(guard.whyPaused(PURGE)).as("before b can tell of a crash").isNotNull();
+    assertThat(waitsAMinuteAfter("a", "b", "c")).isFalse();
+  }
+
+  private boolean waitsAMinuteAfter(String... live) {
+    guard.watch(() -> Set.of(live));
+    var _ = guard.suspects();
+    now += Times.MINUTE;
+    return guard.whyPaused(PURGE) != null;
+  }
+
+  @Test
   void oldNewsDoesNotUndoAClearing() {
     List<Suspect> news = List.of(new Suspect(PURGE.getFirst(), 3, now + Times.MINUTE));
     guard.learn(news);
