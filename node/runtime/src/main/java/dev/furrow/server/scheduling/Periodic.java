@@ -30,8 +30,13 @@ public final class Periodic implements AutoCloseable {
 
   /** For a small step that keeps the node itself safe. */
   public static Periodic neverPaused(String name, Duration pause, Runnable step) {
+    return guardingItself(name, pause, Duration.ZERO, step);
+  }
+
+  /** For a step that asks the {@link CrashGuard} itself, since only a part of it may wait. */
+  public static Periodic guardingItself(String name, Duration pause, Duration rest, Runnable step) {
     Periodic periodic = new Periodic();
-    periodic.start(name, pause, Duration.ZERO, step);
+    periodic.start(name, pause, rest, step);
     return periodic;
   }
 

@@ -114,7 +114,7 @@ public final class ContinuousBackup implements AutoCloseable {
             shards,
             this::connection,
             () -> turn instanceof Turn own ? own.scrub : null);
-    recording = new Periodic(JOB.name(), Duration.ZERO, BEAT, this::record);
+    recording = Periodic.guardingItself(JOB.name(), Duration.ZERO, BEAT, this::record);
     transport.on(RECORD_NOW, (_, _) -> recordNow());
     pruning = new Periodic("pruner", BEAT, this::tendIfDue);
   }
@@ -137,10 +137,15 @@ public final class ContinuousBackup implements AutoCloseable {
       return new Standing(null, 0L, null);
     }
     long through = own.writer.promised();
+    String holdUp = whyPaused() instanceof String pause ? pause : own.writer.problem();
     return new Standing(
         through == 0 ? null : Times.format(through),
         age(own) / Times.MILLISECOND,
-        own.writer.problem() instanceof String text ? text : own.scrub.problem());
+        holdUp != null ? holdUp : own.scrub.problem());
+  }
+
+  private static @Nullable String whyPaused() {
+    return CrashGuard.OF_PROCESS.whyPaused(List.of(JOB));
   }
 
   /** Reads all that the restore points need, and returns what stays lost or damaged. */
@@ -182,7 +187,12 @@ public final class ContinuousBackup implements AutoCloseable {
         var writer = new PointWriter(() -> connection().objects(), cluster(), new Calls(), BEAT);
         turn = own = new Turn(writer, new PointScrub(writer, cluster()), began);
       }
-      boolean hasMore = own.writer.step(window);
+      // Only now, since the turn counts the age that raises the alert.
+      if (whyPaused() != null) {
+        return;
+      }
+      PointWriter points = own.writer;
+      boolean hasMore = CrashGuard.OF_PROCESS.call(List.of(JOB), () -> points.step(window));
       if (own.writer.shipped() instanceof Shipped shipped) {
         announce(shipped);
       }
