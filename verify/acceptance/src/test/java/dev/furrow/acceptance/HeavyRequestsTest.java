@@ -321,6 +321,30 @@ class HeavyRequestsTest {
   }
 
   @Test
+  void exponentsPutNoHugeInputsInTheLog() {
+    String score = "{\"entity\":9,\"inputs\":{%s}}";
+    String lookup = "{\"feature_service\":\"fraud\",\"entities\":{\"borrower\":[9],%s}}";
+    Map.of("1e-17", 200, "1e300", 413, "1e-300", 413)
+        .forEach(
+            (number, status) ->
+                assertThat(
+                        List.of(
+                            statusWithMany(number, "/v1/models/fraud/score", score),
+                            statusWithMany("[" + number + "]", "/get-online-features", lookup)))
+                    .as(number)
+                    .containsOnly(status));
+  }
+
+  private static int statusWithMany(String value, String path, String form) {
+    String inputs =
+        IntStream.range(0, 2_000)
+            .mapToObj(name -> "\"" + name + "\":" + value)
+            .collect(Collectors.joining(","));
+    Body body = new Body("application/json", form.replace("%s", inputs).getBytes(UTF_8));
+    return owner.client().send(Request.post(path, body)).status();
+  }
+
+  @Test
   void aSplitIntoMoreShardsThanTheHeapsHoldIsRefused() {
     assertThat(owner.client().send(post("/v1/shards/split", Map.of("to", 16_384))).text())
         .contains("add nodes or memory first");

@@ -15,6 +15,7 @@ import dev.furrow.server.node.AnswerMemory;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Room;
 import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.server.serving.ScoreRequest;
 import dev.furrow.server.serving.Scoring;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -81,11 +82,11 @@ final class Columns {
    */
   static void requireScorable(List<ObjectNode> rows) {
     for (ObjectNode row : rows) {
+      ScoreRequest.requireFewDigits(row);
       long length = 0;
       for (Map.Entry<String, JsonNode> input : row.properties()) {
         JsonNode value = input.getValue();
         length += Json.bytes(input.getKey()).length + PUNCTUATION;
-        // Written out, a number with a large exponent would be all of its digits.
         length += value.isString() ? Json.bytes(value).length : value.asString("").length();
       }
       if (length > Scoring.MAX_BODY_BYTES) {

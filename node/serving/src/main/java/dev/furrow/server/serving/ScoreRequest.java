@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FlatJson;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
@@ -54,6 +55,9 @@ public record ScoreRequest(
    * exponents, and Jackson reads none of over 1,000 digits.
    */
   private static final int MAX_DIGITS = 400;
+
+  /** Of all inputs, written out. A body that is full of ordinary doubles stays below it. */
+  private static final int MAX_DIGITS_IN_ALL = 64_000;
 
   private static final ThreadLocal<FlatJson> FLAT =
       ThreadLocal.withInitial(
@@ -131,7 +135,31 @@ public record ScoreRequest(
   static ScoreRequest read(byte[] body) {
     FlatJson json = FLAT.get();
     ScoreRequest plain = json.split(body, 0, body.length) ? ofPlain(json) : null;
-    return plain != null ? plain : Bodies.read(body, ScoreRequest.class);
+    if (plain != null) {
+      return plain;
+    }
+    ScoreRequest request = Bodies.read(body, ScoreRequest.class);
+    if (request.inputs() instanceof JsonNode inputs) {
+      requireFewDigits(inputs);
+    }
+    return request;
+  }
+
+  /** A limit on bytes misses these, since a decision has all 301 digits of 1e300. */
+  public static void requireFewDigits(JsonNode inputs) {
+    long digits = 0;
+    for (JsonNode value : inputs) {
+      if (value.isBigDecimal() && isReadable(value)) {
+        BigDecimal number = value.decimalValue();
+        digits += Math.max(number.precision(), number.scale()) - Math.min(0, number.scale());
+      }
+    }
+    if (digits > MAX_DIGITS_IN_ALL) {
+      throw new FurrowException(
+          ErrorCode.TOO_LARGE,
+          "written without exponents, one entity's inputs may have %d digits; leave out those that the model does not read"
+              .formatted(MAX_DIGITS_IN_ALL));
+    }
   }
 
   private static @Nullable ScoreRequest ofPlain(FlatJson json) {
