@@ -141,6 +141,7 @@ final class Session implements AutoCloseable {
             cursors.forEach(
                 cursor ->
                     cursor.pump().forEach(feed -> open(feed.shard(), feed.hasUnstoredRows()))));
+    ReaderRoom.wantSpare(cursors.stream().anyMatch(Session::needsSpareRoom));
     context.status().undeclared(context.decoder().undeclared());
     long now = System.nanoTime();
     stirredAt = taken > 0 || !isSteady() || !opened.isEmpty() ? now : stirredAt;
@@ -159,6 +160,10 @@ final class Session implements AutoCloseable {
       dueAt = rounds.next(dueAt, now);
     }
     return true;
+  }
+
+  private static boolean needsSpareRoom(Cursor cursor) {
+    return cursor.backlog() > 0 || cursor.feeds().stream().anyMatch(ShardFeed::needsSpareRoom);
   }
 
   /** How long the shards keep writes waiting, but for the few that one failure would stop. */
@@ -415,6 +420,7 @@ final class Session implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    ReaderRoom.wantSpare(false);
     cursors.forEach(Cursor::close);
   }
 }

@@ -353,6 +353,10 @@ final class ShardFeed {
         || waiting.size() + sent.size() > MOST_WRITES;
   }
 
+  boolean needsSpareRoom() {
+    return unconfirmedBytes > ReaderRoom.pipelineBytesWithoutSpare(fedShards);
+  }
+
   boolean hasUnstoredRows() {
     return unconfirmedBytes > 0;
   }
