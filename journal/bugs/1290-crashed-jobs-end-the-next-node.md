@@ -9,7 +9,7 @@
 **Fix.** `CrashGuard` is one rule for each `Periodic` job, each partition's reader, merges, backups' uploads, old rejects and the warm-up.
 A job notes in a file that it is under way. Only a crash leaves a mark: the JVM's own hooks write it, or the handler of a dead thread. So a kill pauses nothing.
 The next start blames the noted jobs and tells the other nodes. None begins them for 10 s, then 1, 5 and 30 minutes. Each name has its own pause, up to twice as long, so innocent readers resume alone, catch up and are cleared.
-A suspect that has resumed pauses again when any node goes down, so that a retry ends one node and not two.
+A suspect that has resumed pauses again while any node is down, so that a retry ends one node and not two.
 
 **Considered.** The monitors' note in the registry would slow every failover. Rejecting the record would blame one that may be sound.
 
