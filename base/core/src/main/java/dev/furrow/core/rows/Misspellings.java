@@ -14,6 +14,10 @@ public final class Misspellings {
 
   /** Whether they differ only in case and separators, two swapped letters, or a doubled one. */
   public static boolean areAlike(String one, String other) {
+    // A leading underscore sets a tool's own names apart, such as `_version` or `__table`.
+    if (one.startsWith("_") != other.startsWith("_")) {
+      return false;
+    }
     String left = bare(one);
     String right = bare(other);
     return left.equals(right) || hasSlip(left, right) || hasSlip(right, left);

@@ -103,6 +103,8 @@ public final class RowReader {
     PLACE,
     /** Also the id, and so all that identifies a row. */
     IDENTITY,
+    /** The same without the time, which is enough to name a change feed's row. */
+    TIMELESS,
     /** All but those that mark a deletion, which mean nothing in a label. */
     UNFLAGGED,
     ALL
@@ -137,7 +139,7 @@ public final class RowReader {
       if (schema.idColumn() != null && takesId()) {
         add(schema.idColumn(), new Converter.Key(row.textId, RowBatch.MAX_ID_BYTES));
       }
-      if (scope != Scope.ENTITY && isTimed) {
+      if (takesTime() && isTimed) {
         add(schema.timeColumn(), new Converter.Time(times, this::takeEventTime));
       }
     }
@@ -159,6 +161,10 @@ public final class RowReader {
 
   private boolean takesFlags() {
     return scope != Scope.UNFLAGGED && scope != Scope.ENTITY;
+  }
+
+  private boolean takesTime() {
+    return scope != Scope.ENTITY && scope != Scope.TIMELESS;
   }
 
   private boolean takesId() {
@@ -407,7 +413,7 @@ public final class RowReader {
       require(row.textId.length > 0, schema.idColumn());
       row.canonicalizeId();
     }
-    require(row.eventTime != Times.NEVER || scope == Scope.ENTITY, schema.timeColumn());
+    require(row.eventTime != Times.NEVER || !takesTime(), schema.timeColumn());
     if (deletedUpstream) {
       applyDeletion();
     }

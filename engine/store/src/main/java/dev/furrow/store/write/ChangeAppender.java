@@ -185,8 +185,9 @@ final class ChangeAppender {
           if (PlainEvents.postmarkOf(stored, row) instanceof Postmark mark
               && mark.partition() < 0
               && ids.contains(RowId.of(stored, row))) {
-            found.accept(
-                new Note(time, RowId.of(stored, row), mark.acceptedAt(), Provenance.POSTED_NOW));
+            Provenance post =
+                Provenance.POSTED_NOW.as(stored.isRetraction(row) ? Kind.RETRACTION : Kind.CHANGE);
+            found.accept(new Note(time, RowId.of(stored, row), mark.acceptedAt(), post));
           }
         });
   }

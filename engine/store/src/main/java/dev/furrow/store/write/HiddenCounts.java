@@ -3,6 +3,7 @@ package dev.furrow.store.write;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.Unlinkings;
 import dev.furrow.store.Loads;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.RowId;
@@ -59,7 +60,7 @@ final class HiddenCounts {
     visibility.reset(index, acceptedAt, acceptedAt);
     BitSet hidden = index.hasPatches() ? patched(table, rows, acceptedAt) : new BitSet();
     for (int row = 0; row < rows.size(); row++) {
-      if (visibility.isHidden(null, rows.eventTime(row))) {
+      if (visibility.isHidden(null, rows.eventTime(row)) && !Unlinkings.isOne(rows, row)) {
         hidden.set(row);
       }
     }

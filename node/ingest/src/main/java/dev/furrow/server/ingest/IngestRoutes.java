@@ -16,10 +16,12 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Mark;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.Unlinkings;
 import dev.furrow.core.rows.WriteId;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
@@ -201,7 +203,10 @@ public final class IngestRoutes implements RouteGroup {
             shards,
             asChanges(table, rows).splitByShard(timeline.shardMap()),
             deadline,
-            part -> ShardWrite.streamed(table.id(), part, marks).readBy(table.schema()).withId(id));
+            part ->
+                ShardWrite.streamed(table.id(), announced(table, part), marks)
+                    .readBy(table.schema())
+                    .withId(id));
     Receipt receipt = ShardWrites.await(timeline, writes.values(), deadline);
     if (!receipt.applied()) {
       throw new FurrowException(
@@ -248,6 +253,13 @@ public final class IngestRoutes implements RouteGroup {
     }
 
     return rows.asPosted(table.hasFixedEntity());
+  }
+
+  /** A shard that has had no record yet must note these rows' entities too. */
+  private static RowBatch announced(Table table, RowBatch rows) {
+    return table.mayUnlinkRows() && rows.provenance(0) instanceof Provenance post && post.isJudged()
+        ? Unlinkings.announcedWith(rows)
+        : rows;
   }
 
   /** Other shards' rows don't show that one is complete which is refusing its own. */

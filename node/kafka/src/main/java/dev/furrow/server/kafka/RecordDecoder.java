@@ -57,6 +57,7 @@ final class RecordDecoder implements AutoCloseable {
   private final LongSupplier present;
   private final RecordFormat whole;
   private final RecordFormat identity;
+  private final RecordFormat timeless;
   private final RecordFormat flags;
   private final RecordFormat keyAlone;
   private final RejectTracer tracer;
@@ -89,10 +90,12 @@ final class RecordDecoder implements AutoCloseable {
             : null;
     whole = new RecordFormat(assignment, RowReader.Scope.ALL, registry);
     identity = new RecordFormat(assignment, RowReader.Scope.IDENTITY, registry);
+    timeless = new RecordFormat(assignment, RowReader.Scope.TIMELESS, registry);
     flags = new RecordFormat(assignment, RowReader.Scope.FLAGS, registry);
     keyAlone = new RecordFormat(assignment, RowReader.Scope.ENTITY, registry);
     if (kafka.skipWithoutKey()) {
-      List.of(whole, identity, keyAlone).forEach(format -> format.reader().allowRowsWithoutKey());
+      List.of(whole, identity, timeless, keyAlone)
+          .forEach(format -> format.reader().allowRowsWithoutKey());
     }
     TableSchema schema = assignment.table().schema();
     for (int part = 0; part < schema.keyColumns().size(); part++) {
@@ -228,9 +231,29 @@ final class RecordDecoder implements AutoCloseable {
     try {
       return read(identity, value, now);
     } catch (FurrowException e) {
-      throw e.code() == ErrorCode.BAD_INPUT
-          ? FurrowException.badInput(Reject.DELETION + e.getMessage())
-          : e;
+      if (e.code() != ErrorCode.BAD_INPUT) {
+        throw e;
+      }
+      // One without a key needs no time either.
+      if (assignment.sendsUnlinkings()
+          && !e.getMessage().endsWith(RowReader.PLACEHOLDER)
+          && readUnlessBad(timeless, value) instanceof Row row
+          && timeless.reader().lacksKey()) {
+        last = timeless;
+        return row;
+      }
+      throw FurrowException.badInput(Reject.DELETION + e.getMessage());
+    }
+  }
+
+  private static @Nullable Row readUnlessBad(RecordFormat format, ByteBuffer value) {
+    try {
+      return format.read(value);
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.BAD_INPUT) {
+        throw e;
+      }
+      return null;
     }
   }
 
@@ -259,18 +282,15 @@ final class RecordDecoder implements AutoCloseable {
 
   /** What every shard gets for a record that {@link #isSkipped}; null if it names no row. */
   @Nullable Row unlinking(ByteBuffer value, Provenance source, long timestamp, long readAt) {
-    Row row;
-    try {
-      row = identity.read(value);
-    } catch (FurrowException e) {
-      if (e.code() != ErrorCode.BAD_INPUT) {
-        throw e;
-      }
+    Row timed = readUnlessBad(identity, value);
+    Row row = timed == null ? readUnlessBad(timeless, value) : timed;
+    if (row == null) {
       return null;
     }
+    // A time that can't be read may be the timestamp.
+    long time = timed == null ? timestamp : timed.eventTime();
     Provenance record =
-        Provenances.judge(
-            assignment, source, timestamp, row.eventTime(), Provenances.Form.DELETION, readAt);
+        Provenances.judge(assignment, source, timestamp, time, Provenances.Form.DELETION, readAt);
     TableSchema schema = assignment.table().schema();
     Row unlinking = Unlinkings.of(record, schema.fields().size());
     if (assignment.table().kind() == Table.Kind.SOURCE) {
@@ -280,13 +300,7 @@ final class RecordDecoder implements AutoCloseable {
   }
 
   private boolean marksDeletion(ByteBuffer value) {
-    try {
-      var _ = flags.read(value);
-    } catch (FurrowException e) {
-      if (e.code() != ErrorCode.BAD_INPUT) {
-        throw e;
-      }
-    }
+    var _ = readUnlessBad(flags, value);
     return flags.reader().isDeletion();
   }
 

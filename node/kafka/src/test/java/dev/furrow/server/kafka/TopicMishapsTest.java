@@ -349,7 +349,30 @@ class TopicMishapsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"amuont, marked", "AMOUNT_, marked", "amounts, 0", "amount2, 0", "account, 0"})
+  @CsvSource({"0, 9007", "1, 7"})
+  void aRetractionFromBeforeTheChangeFeedTakesOnlyItsOwnTime(int hour, String expected) {
+    defineSource("");
+    send(1, DAY_AGO, 9000);
+    send(1, DAY_AGO + Times.HOUR, 9000);
+    node.pass(Times.MINUTE);
+    node.post(Debezium.json(new Debezium.Tuple(2, 1L, DAY_AGO, 7), Debezium.Flaw.NONE));
+    node.post(row(1, DAY_AGO + hour * Times.HOUR, 0).replace("}", ",\"_deleted\":true}"));
+    node.pass(Times.MINUTE);
+    defineSource("fixed_entity: true,");
+    catchUp();
+    assertThat(amount(1, node.now())).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "amuont, marked",
+    "AMOUNT_, marked",
+    "amounts, 0",
+    "amount2, 0",
+    "account, 0",
+    "_amount, 0",
+    "__amount, 0"
+  })
   void aFieldThatIsMisspeltAfterUseIsMarked(String name, String expected) {
     defineSource("optional: [amount],");
     send(2, DAY_AGO, 1);

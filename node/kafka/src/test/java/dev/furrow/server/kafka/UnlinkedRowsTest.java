@@ -25,6 +25,8 @@ class UnlinkedRowsTest {
   private static final String TABLE =
       "team: t, entity: borrower, time: at, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z, fixed_entity: %s, kafka: {%s brokers: \"localhost:1\", topic: changes}";
   private static final String SKIP = "skip_without_key: true,";
+  private static final String KEYLESS =
+      "{\"id\":8,\"borrower\":null,\"at\":%s,\"amount\":1,\"__deleted\":%s}";
 
   private final ModelTopic topic = new ModelTopic();
   private OneShardNode node;
@@ -82,15 +84,51 @@ class UnlinkedRowsTest {
   @ParameterizedTest
   @CsvSource({"'keyed_by_row: true,', null", "'', marked"})
   void aViewStopsServingTheRow(String kafka, String expected) {
-    node.define(
-        "views: [{name: shown, version: 1, feed: stream, features: {amount: long}, %s}]"
-            .formatted(TABLE.formatted(true, SKIP + kafka)));
+    defineView(kafka);
     send("row", 7, 1, 0, 9000);
     send("row", 7, NULL, 1, 9000);
     assertThat(amount(1)).isEqualTo(expected);
     send("other", 8, 1, 2, 5);
     send("row", 7, NULL, 3, 9000);
     assertThat(amount(1)).isEqualTo("5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, null, 0", "true, null, null", "false, '\"soon\"', 0"})
+  void theUpdateNeedsNoTime(boolean isView, String time, String expected) {
+    if (isView) {
+      defineView("keyed_by_row: true,");
+    } else {
+      defineSource(true, SKIP);
+    }
+    send("row", 8, 1, 0, 9000);
+    assertThat(amount(1)).isEqualTo("9000");
+    topic.send("row", KEYLESS.formatted(time, false), node.now());
+    assertThat(amount(1)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 5", "false, marked"})
+  void norDoesAKeylessRowsDeletionIfItIsWhole(boolean isWhole, String expected) {
+    defineSource("whole_deletions: %s, %s".formatted(isWhole, TABLE.formatted(true, SKIP)));
+    send("other", 7, 1, 0, 5);
+    topic.send("row", KEYLESS.formatted("null", false), node.now());
+    topic.send("row", KEYLESS.formatted("null", true), node.now());
+    topic.send("row", null, node.now());
+    assertThat(amount(1)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theLastOfOnePostsChangesIsTheOneToUnlink(int hour) {
+    defineSource(true, SKIP);
+    send("other", 8, 1, 0, 5);
+    assertThat(amount(1)).isEqualTo("5");
+    String first = row(7, 1, 1, 1);
+    node.post(String.join("\n", first, first.replace("false", "true"), row(7, 1, hour, 9000)));
+    assertThat(amount(1)).isEqualTo("9005");
+    send("row", 7, NULL, hour, 9000);
+    assertThat(amount(1)).isEqualTo("marked");
   }
 
   @Test
@@ -130,25 +168,47 @@ class UnlinkedRowsTest {
     assertThat(amount(1)).as("the former entity's sum").isIn("0", "marked");
   }
 
+  @Test
+  @KnownBug(failsWith = "the former entity's value")
+  void soDoesOneOfAViewWhoseKeysNameNoRow() {
+    defineView("keyed_by_row: false,");
+    send("shared", 7, 1, 0, 9000);
+    assertThat(amount(1)).isEqualTo("9000");
+    send("shared", 7, NULL, 0, 9000);
+    assertThat(amount(1)).as("the former entity's value").isIn("null", "marked");
+  }
+
+  private void defineView(String kafka) {
+    node.define(
+        "views: [{name: shown, version: 1, feed: stream, features: {amount: long}, %s}]"
+            .formatted(TABLE.formatted(true, SKIP + kafka)));
+  }
+
   private void defineSource(boolean isDeclared, String kafka) {
+    defineSource(TABLE.formatted(isDeclared, kafka));
+  }
+
+  private void defineSource(String lines) {
     node.define(
         """
         sources: [{name: payments, id: id, fields: {amount: long}, %s}]
         views: [{name: shown, version: 1, team: t, source: payments, features: {amount: {agg: sum, of: amount, window: 30d}}}]
         """
-            .formatted(TABLE.formatted(isDeclared, kafka)));
+            .formatted(lines));
   }
 
   private void send(String key, int id, int borrower, int hour, long amount) {
     node.pass(Times.SECOND);
-    String row =
-        "{\"id\":%s,\"borrower\":%s,\"at\":\"%s\",\"amount\":%d,\"__deleted\":\"false\"}"
-            .formatted(
-                id % 2 == 0 ? "" + id : "\"p" + id + "\"",
-                borrower == NULL ? "null" : "" + borrower,
-                Times.format(DAY_AGO + hour * Times.HOUR),
-                amount);
-    topic.send(key, row, node.now());
+    topic.send(key, row(id, borrower, hour, amount), node.now());
+  }
+
+  private static String row(int id, int borrower, int hour, long amount) {
+    return "{\"id\":%s,\"borrower\":%s,\"at\":\"%s\",\"amount\":%d,\"__deleted\":\"false\"}"
+        .formatted(
+            id % 2 == 0 ? "" + id : "\"p" + id + "\"",
+            borrower == NULL ? "null" : "" + borrower,
+            Times.format(DAY_AGO + hour * Times.HOUR),
+            amount);
   }
 
   private String amount(long borrower) {

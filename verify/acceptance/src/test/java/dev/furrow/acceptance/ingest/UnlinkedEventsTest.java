@@ -89,6 +89,23 @@ class UnlinkedEventsTest {
     }
   }
 
+  @Test
+  void aRowThatIsPostedBeforeAnyRecordIsFoundToo() {
+    Event event = new Event(0, 1, Times.wallClock() - Times.HOUR, 100);
+    try (TestTopic topic = KAFKA.topic("posted", 1);
+        Accounts accounts =
+            new Accounts(
+                KAFKA.cluster,
+                "posted",
+                topic.stream("caught_up", "skip_without_key: true") + ", fixed_entity: true")) {
+      accounts.client.write(accounts.name, Accounts.lines(event.json()));
+      accounts.awaitTotals(1, List.of(event));
+      await().atMost(1, MINUTES).until(() -> accounts.marked(1).isEmpty());
+      unlink(topic, List.of(event));
+      await().atMost(1, MINUTES).untilAsserted(() -> assertThat(accounts.marked(1)).hasSize(1));
+    }
+  }
+
   private static String withBorrower(String json, Event event) {
     return event.json().replaceFirst("\\d+", json);
   }
