@@ -11,8 +11,8 @@ Where the id matches and the key does not, or a view lacks `keyed_by_row`, it ma
 
 **Not chosen.** Rejecting every keyless change marks a whole table whose rows rightly have no key. Storing the unlinkings would cost each read a look-up for every row, and each shard a copy of all of them.
 
-**Left.** An unlinking finds only what its shard has noted. It misses a row that was stored before 0.5.0 or before the table had both lines, or posted before the shard's first record or load.
-It misses one that is stored later, by a replay or from another partition. A view's loaded rows have no key, and a source's keep the last word, as against any deletion. A keyless record whose id or time is bad is only skipped.
+**Left.** An unlinking finds only what its shard has noted. It misses a row that was stored before 0.5.0 or before the table had both lines, and [one of a view whose keys name no row](1333-unlinking-in-a-view-without-row-keys.md).
+It misses one that is stored later, by a replay or from another partition. A view's loaded rows have no key, and a source's keep the last word, as against any deletion. A keyless record whose id is bad is only skipped.
 
 **Cost.** Such a table stores a note for each row, which no retention frees. A keyless record is a look-up in every shard, and ends the trust in `partitioner: furrow`.
 

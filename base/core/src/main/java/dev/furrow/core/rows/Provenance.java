@@ -213,6 +213,11 @@ public record Provenance(
         kind, topic, partition, epoch, offset, time, key, clock, role, isInTurn, isPartial);
   }
 
+  public Provenance at(long place) {
+    return new Provenance(
+        kind, topic, partition, epoch, place, writtenAt, key, clock, role, isInTurn, isPartial);
+  }
+
   public Provenance partial() {
     return new Provenance(
         kind, topic, partition, epoch, offset, writtenAt, key, clock, role, isInTurn, true);

@@ -120,7 +120,7 @@ final class RowOwners {
     if (rows.provenance(row) instanceof Provenance record
         && (record.kind() == Kind.CHANGE
             || (record.role().mayNameRow() && record.key() != Provenance.NO_KEY))) {
-      Provenance live = write.loadId() == LoadState.STREAMED ? record : LOADED;
+      Provenance live = write.loadId() == LoadState.STREAMED ? inOrder(record, row) : LOADED;
       Link link = new Link(handleOf(row), rows.entity(row).text());
       if (doubts.get(link) instanceof Row doubt
           && (record.isOfSource() || doubt.eventTime() == rows.eventTime(row))) {
@@ -129,8 +129,13 @@ final class RowOwners {
       note(
           link,
           rows.eventTime(row),
-          rows.isRetraction(row) && !live.equals(LOADED) ? record.as(Kind.ROW_DELETED) : live);
+          rows.isRetraction(row) && !live.equals(LOADED) ? live.as(Kind.ROW_DELETED) : live);
     }
+  }
+
+  /** One post's rows share an acceptance time, so their places in it stand in for offsets. */
+  private static Provenance inOrder(Provenance record, int row) {
+    return record.isPosted() ? record.at(row) : record;
   }
 
   private void unlink(int row) {
