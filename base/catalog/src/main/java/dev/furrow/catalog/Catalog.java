@@ -491,16 +491,16 @@ public final class Catalog {
 
   public @Nullable Feature findFeature(FeatureRef ref) {
     return features.get(ref.plain()) instanceof Feature feature
-        ? featureAt(feature, Times.NEVER, Times.NEVER)
+        ? featureAt(feature, Times.NEVER)
         : null;
   }
 
   /** As it counted time then; see {@link Counting#of}. */
-  public Feature featureAt(Feature feature, long asOf, long fedAt) {
+  public Feature featureAt(Feature feature, long asOf) {
     return feature.aggregate() == null
         ? feature
         : feature.withCounting(
-            Counting.of(feature, history(feature.view().tableId()), cluster(), asOf, fedAt));
+            Counting.of(feature, history(feature.view().tableId()), cluster(), asOf));
   }
 
   public Feature feature(FeatureRef ref) {
@@ -595,7 +595,7 @@ public final class Catalog {
 
   private Stream<GapStanding> gapsBehind(Feature feature, long time, long asOf) {
     TableHistory history = history(feature.view().tableId());
-    Needed needed = featureAt(feature, asOf, asOf).needs(history.at(asOf), time, asOf);
+    Needed needed = featureAt(feature, asOf).needs(history.at(asOf), time, asOf);
     return history.standings(asOf).stream()
         .filter(gap -> gap.touches(needed.first(), needed.last()))
         .map(gap -> gap.asMetBy(needed));

@@ -73,7 +73,7 @@ public final class Evaluator {
       long asOf,
       Inputs inputs) {
     try {
-      Plan edition = plan.at(catalog, asOf, asOf);
+      Plan edition = plan.at(catalog, asOf);
       return readServed(new Read(edition, catalog, store, entity, eventTime), asOf, inputs);
     } finally {
       release(plan);
@@ -99,13 +99,13 @@ public final class Evaluator {
     }
     prefetch(read, sight);
     readTables(read, asOf, sight, Modes.AS_SERVED);
-    return finish(read, availability, sight, asOf);
+    return finish(read, read.plan(), availability, sight, asOf);
   }
 
   /** Optional: fetches what a {@link #read} of the same entity and times will need. */
   public void prefetch(
       Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long eventTime, long asOf) {
-    Read read = new Read(plan.at(catalog, asOf, asOf), catalog, store, entity, eventTime);
+    Read read = new Read(plan.at(catalog, asOf), catalog, store, entity, eventTime);
     Sight sight = Sight.at(asOf, catalog::loadStates);
     // Whatever this looks at has left the processor's cache by the time that the disk answers.
     if (!read.plan().isLikelyToNeedNoRuns() || !aggregates.prefetchRecords(read, sight)) {
@@ -157,15 +157,14 @@ public final class Evaluator {
       long snapshot,
       Inputs inputs) {
     try {
-      Read read = new Read(plan.at(catalog, time, time), catalog, store, entity, eventTime);
-      return readForTraining(
-          read, read.by(plan.at(catalog, time, snapshot)), time, snapshot, inputs);
+      Read read = new Read(plan.at(catalog, time), catalog, store, entity, eventTime);
+      return readForTraining(read, read.by(plan.at(catalog, snapshot)), time, snapshot, inputs);
     } finally {
       release(plan);
     }
   }
 
-  /** A simulation takes each source as it is fed at the snapshot. */
+  /** A simulation counts days and loads as serving does at the snapshot. */
   private Values readForTraining(
       Read read, Read simulation, long time, long snapshot, Inputs inputs) {
     Catalog catalog = read.catalog();
@@ -184,7 +183,7 @@ public final class Evaluator {
       prefetch(simulation, hindsight.simulation(TableHistory.NO_FIELD));
     }
     hindsight.simulate(modes, sight -> readTables(simulation, snapshot, sight, Modes.SIMULATING));
-    return finish(read, availability, served, snapshot);
+    return finish(read, simulation.plan(), availability, served, snapshot);
   }
 
   private GapEffect.Read gapsOf(Read read, long asOf) {
@@ -192,7 +191,8 @@ public final class Evaluator {
         read.catalog(), reader, read.store(), read.entity(), read.time(), asOf);
   }
 
-  private Values finish(Read read, Availability availability, Sight served, long snapshot) {
+  private Values finish(
+      Read read, Plan simulation, Availability availability, Sight served, long snapshot) {
     long asOf = served.acceptedBy();
     long markedBy = UpgradeRules.rejectsMarkedBy(read.catalog(), asOf, snapshot);
     Sight ofMarks = markedBy == asOf ? served : Sight.at(markedBy, served.loads());
@@ -204,7 +204,8 @@ public final class Evaluator {
     }
     availability.suspects(read.catalog()).mark(values, asOf);
     read.requireStillKept(asOf);
-    return markIfRestored(derive(read.plan(), read.time()), read.catalog(), asOf, snapshot);
+    return markIfRestored(
+        derive(read.plan(), simulation, read.time(), asOf), read.catalog(), asOf, snapshot);
   }
 
   /**
@@ -314,7 +315,7 @@ public final class Evaluator {
   public static void expect(
       Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time, long snapshot) {
     expectArchived(
-        new Read(plan.at(catalog, time, snapshot), catalog, store, entity, time),
+        new Read(plan.at(catalog, snapshot), catalog, store, entity, time),
         Hindsight.simulation(catalog, time, snapshot, TableHistory.NO_FIELD));
   }
 
@@ -343,11 +344,15 @@ public final class Evaluator {
     return Aggregates.SUMMARISED_SCANS.sum();
   }
 
-  private Values derive(Plan plan, long time) {
+  private Values derive(Plan plan, Plan simulation, long time, long asOf) {
     if (plan.timeIndex != Plan.NO_INDEX) {
       values.set(plan.timeIndex, time);
     }
-    for (Plan.Derivation derivation : plan.derivations) {
+    for (int i = 0; i < plan.derivations.length; i++) {
+      Plan.Derivation derivation = plan.derivations[i];
+      if (derivation.expr() instanceof EarlierTime earlier && asOf < earlier.definedAt()) {
+        derivation = simulation.derivations[i];
+      }
       int index = derivation.index();
       for (int used : derivation.uses()) {
         modes.set(index, (byte) Math.max(modes.of(index), modes.of(used)));

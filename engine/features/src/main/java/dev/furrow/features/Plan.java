@@ -159,9 +159,9 @@ public final class Plan {
     editions = new PlanEditions(this, sourceIds, compiled);
   }
 
-  /** The same values and parts, with the windows of those instants; see {@link Counting#of}. */
-  Plan at(Catalog catalog, long asOf, long fedAt) {
-    return editions.at(catalog, asOf, fedAt);
+  /** The same values and parts, with the windows of an instant; see {@link Counting#of}. */
+  Plan at(Catalog catalog, long asOf) {
+    return editions.at(catalog, asOf);
   }
 
   Footprint footprint() {

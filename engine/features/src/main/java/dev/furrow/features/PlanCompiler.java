@@ -11,6 +11,7 @@ import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Counting;
 import dev.furrow.catalog.views.Feature;
+import dev.furrow.catalog.views.FeatureDays;
 import dev.furrow.catalog.views.Window;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
@@ -18,13 +19,11 @@ import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
-import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
 import dev.furrow.features.aggregate.Aggregation;
 import dev.furrow.features.expr.Category;
 import dev.furrow.features.expr.Expr;
 import dev.furrow.features.expr.ExprCompiler;
-import dev.furrow.features.expr.Frame;
 import dev.furrow.features.fold.FoldPlan;
 import dev.furrow.features.fold.Measure;
 import dev.furrow.features.fold.Measure.Kind;
@@ -48,18 +47,8 @@ final class PlanCompiler {
     VALUES_AND_TIMES
   }
 
-  /** The event time of a feature that is read with {@code ago}. */
-  private record Earlier(Expr time, long ago, LocalDays days) implements Expr {
-    @Override
-    public FieldType type() {
-      return FieldType.TIMESTAMP;
-    }
-
-    @Override
-    public long bits(Frame frame) {
-      return days.minus(time.bits(frame), ago);
-    }
-  }
+  /** It has nothing of the instant, so that all editions have the same places. */
+  private record EarlierKey(long ago, Set<FeatureDays> days) {}
 
   /**
    * What a plan is compiled from.
@@ -89,26 +78,24 @@ final class PlanCompiler {
   private final List<FeatureRef> refs;
   private final List<String> ownKey;
   private final PartsBuilder parts;
-  private final Map<Earlier, Integer> earlierTimes = new HashMap<>();
+  private final Map<EarlierKey, Integer> earlierTimes = new HashMap<>();
   private final Map<FeatureRef, PlanPart.Link> links = new HashMap<>();
   private final Order order;
   private final long asOf;
-  private final long fedAt;
   private final Map<FeatureRef, Counting> countings = new HashMap<>();
-  private final Map<FeatureRef, Optional<LocalDays>> sharedDays = new HashMap<>();
+  private final Map<FeatureRef, Map<FeatureDays, Feature>> aggregatesBehind = new HashMap<>();
   private int characters;
   private int limitedCharacters;
 
   /** For the catalog's newest instant. */
   PlanCompiler(Catalog catalog, List<ModelSpec.Input> columns, List<String> ownKey, Detail detail) {
-    this(catalog, new Order(columns, ownKey, detail), Times.NEVER, Times.NEVER);
+    this(catalog, new Order(columns, ownKey, detail), Times.NEVER);
   }
 
-  /** See {@link Counting#of} for the two instants. */
-  PlanCompiler(Catalog catalog, Order order, long asOf, long fedAt) {
+  /** See {@link Counting#of} for the instant. */
+  PlanCompiler(Catalog catalog, Order order, long asOf) {
     this.order = order;
     this.asOf = asOf;
-    this.fedAt = fedAt;
     ownKey = order.ownKey();
     List<ModelSpec.Input> columns = order.columns();
     refs = columns.stream().map(ModelSpec.Input::ref).toList();
@@ -277,48 +264,48 @@ final class PlanCompiler {
 
   private int placeOfTime(Feature derived) {
     int time = placeOfTime();
-    return derived.ago() == 0
-        ? time
-        : earlierTimes.computeIfAbsent(
-            new Earlier(
-                new Expr.Variable(time, FieldType.TIMESTAMP),
-                derived.ago(),
-                daysOf(derived).orElse(LocalDays.UTC)),
-            earlier -> {
-              int index = newIndex(FieldType.TIMESTAMP);
-              derivations.add(new Plan.Derivation(index, earlier, new int[] {time}));
-              return index;
-            });
+    if (derived.ago() == 0) {
+      return time;
+    }
+    Map<FeatureDays, Feature> used = aggregatesBehind(derived);
+    return earlierTimes.computeIfAbsent(
+        new EarlierKey(derived.ago(), used.keySet()),
+        _ -> {
+          int index = newIndex(FieldType.TIMESTAMP);
+          List<Feature> counted =
+              used.values().stream().map(one -> one.withCounting(countingOf(one))).toList();
+          Expr earlier = EarlierTime.of(time, derived.ago(), counted);
+          derivations.add(new Plan.Derivation(index, earlier, new int[] {time}));
+          return index;
+        });
   }
 
   private Counting countingOf(Feature aggregate) {
     return countings.computeIfAbsent(
-        aggregate.ref(), _ -> catalog.featureAt(aggregate, asOf, fedAt).counting());
+        aggregate.ref(), _ -> catalog.featureAt(aggregate, asOf).counting());
   }
 
-  /** Under {@code ago}, a derived feature's event time goes with that of what it uses. */
-  private Optional<LocalDays> daysOf(Feature feature) {
+  /** One for each way of counting days. */
+  private Map<FeatureDays, Feature> aggregatesBehind(Feature feature) {
     if (feature.aggregate() != null) {
-      return Optional.ofNullable(countingOf(feature).days());
+      return Map.of(feature.days(), feature);
     }
-    Optional<LocalDays> shared = sharedDays.get(feature.ref());
-    if (shared == null) {
-      List<LocalDays> all =
-          feature.state().uses().stream()
-              .flatMap(used -> daysOf(catalog.feature(used)).stream())
-              .distinct()
-              .toList();
-      shared = all.size() == 1 ? Optional.of(all.getFirst()) : Optional.empty();
-      sharedDays.put(feature.ref(), shared);
+    Map<FeatureDays, Feature> all = aggregatesBehind.get(feature.ref());
+    if (all == null) {
+      all = new HashMap<>();
+      for (FeatureRef used : feature.state().uses()) {
+        all.putAll(aggregatesBehind(catalog.feature(used)));
+      }
+      aggregatesBehind.put(feature.ref(), all);
     }
-    return shared;
+    return all;
   }
 
   Order order() {
     return order;
   }
 
-  /** All that it took from the two instants. */
+  /** All that it took from the instant. */
   Map<FeatureRef, Counting> countings() {
     return Map.copyOf(countings);
   }

@@ -36,30 +36,29 @@ final class PlanEditions {
     byCountings.put(first, plan);
   }
 
-  Plan at(Catalog catalog, long asOf, long fedAt) {
+  Plan at(Catalog catalog, long asOf) {
     ClusterRecord cluster = catalog.cluster();
     long since = cluster.calendars().lastChangeBy(asOf);
     int loaded = 0;
     for (int id : sourceIds) {
-      loaded += Counting.loadedSince(catalog.table(id), cluster, fedAt) == Times.BEGINNING ? 0 : 1;
+      loaded += Counting.loadedSince(catalog.table(id), cluster, asOf) == Times.BEGINNING ? 0 : 1;
     }
     Found found = last;
     if (found == null || found.era.calendarsSince != since || found.era.loadedSources != loaded) {
-      found = find(new Era(since, loaded), catalog, asOf, fedAt);
+      found = find(new Era(since, loaded), catalog, asOf);
       last = found;
     }
     return found.plan;
   }
 
-  private synchronized Found find(Era era, Catalog catalog, long asOf, long fedAt) {
-    return byEra.computeIfAbsent(era, _ -> new Found(era, compile(catalog, asOf, fedAt)));
+  private synchronized Found find(Era era, Catalog catalog, long asOf) {
+    return byEra.computeIfAbsent(era, _ -> new Found(era, compile(catalog, asOf)));
   }
 
-  private Plan compile(Catalog catalog, long asOf, long fedAt) {
+  private Plan compile(Catalog catalog, long asOf) {
     Map<FeatureRef, Counting> countings = new HashMap<>(first);
-    countings.replaceAll(
-        (ref, _) -> catalog.featureAt(catalog.feature(ref), asOf, fedAt).counting());
+    countings.replaceAll((ref, _) -> catalog.featureAt(catalog.feature(ref), asOf).counting());
     return byCountings.computeIfAbsent(
-        countings, _ -> new Plan(new PlanCompiler(catalog, order, asOf, fedAt)));
+        countings, _ -> new Plan(new PlanCompiler(catalog, order, asOf)));
   }
 }

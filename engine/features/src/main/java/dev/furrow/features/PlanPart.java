@@ -34,9 +34,14 @@ public record PlanPart(
 
   /** The event time at which one calendar's features are read for a request at {@code time}. */
   public long readAt(int calendar, Catalog catalog, long time, long asOf) {
-    return ago == 0
-        ? time
-        : calendars.get(calendar).minus(time, ago, catalog.cluster().calendars(), asOf);
+    return readAt(calendar, catalog, time, asOf, asOf);
+  }
+
+  /** The same for a training row. Features that it precedes count the days of the snapshot. */
+  public long readAt(int calendar, Catalog catalog, long time, long asOf, long snapshot) {
+    FeatureDays days = calendars.get(calendar);
+    long countedAt = asOf < days.definedAt() ? snapshot : asOf;
+    return ago == 0 ? time : days.minus(time, ago, catalog.cluster().calendars(), countedAt);
   }
 
   static String specOf(PlanCompiler.Detail detail, List<FeatureRef> refs) {

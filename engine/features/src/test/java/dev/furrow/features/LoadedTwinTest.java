@@ -231,6 +231,41 @@ class LoadedTwinTest extends Twins {
     assertThat(served(lossy, "booked@v1:days", 0, midnight(end.minusDays(1)), now)).isEqualTo("7");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOlderFeatureIsSimulatedInTheDaysThatItNowCounts(boolean isLoaded) {
+    open(0, Level.V0_4);
+    finishUpgrade(whole);
+    String batch = "feed: batch, max_lag: 9000d";
+    String feed = isLoaded ? batch : "watermark: caught_up, complete_from: 2026-01-01T00:00:00Z";
+    both(shard -> shard.define(ledger("").replace(batch, feed)));
+    both(
+        shard ->
+            shard.define(
+                """
+                views:
+                  - {name: dated, version: 1, team: cards, uses: {n: "booked@v1:days"},
+                     features: {at: {expr: "n >= 0 ? event_time : event_time"}}}
+                """));
+    long label = Times.parse("2026-04-01T23:30:00Z");
+    TimeRange range = new TimeRange(label - 20 * DAY, label + 2 * DAY);
+    for (long time = range.from(); time < range.to(); time += HOUR) {
+      add(time);
+    }
+    finishUpgrade(lossy);
+    both(shard -> shard.define(ledger(isLoaded ? "load_every: 1d," : "").replace(batch, feed)));
+    both(shard -> shard.load("ledger", LoadState.Kind.IMPORT, range, Duration.ZERO, within(range)));
+
+    for (String feature : List.of("booked@v1:days", "booked@v1:hopping_total", "dated@v1:at")) {
+      for (String ref : List.of(feature, feature + " ago 7d")) {
+        assertThat(trained(lossy, ref, 0, label))
+            .as(ref)
+            .isNotEqualTo(MARKED)
+            .isEqualTo(trained(whole, ref, 0, label));
+      }
+    }
+  }
+
   @Test
   void aNewLawCountsFromWhenItIsKnownAndNoOlderJavaUndoesIt() {
     open(0, Level.NEWEST);

@@ -83,6 +83,7 @@ abstract class Twins {
         entity,
         time,
         asOf,
+        asOf,
         (plan, key, at, inputs) ->
             shard.evaluator.read(plan, shard.catalog(), shard.store, key, at, asOf, inputs));
   }
@@ -94,13 +95,14 @@ abstract class Twins {
         entity,
         label,
         label,
+        shard.now(),
         (plan, key, at, inputs) ->
             shard.evaluator.train(
                 plan, shard.catalog(), shard.store, key, at, label, shard.now(), inputs));
   }
 
   private static String read(
-      Shard shard, String ref, int entity, long time, long asOf, Reading reading) {
+      Shard shard, String ref, int entity, long time, long asOf, long snapshot, Reading reading) {
     Plan plan = shard.plan(ref);
     EntityKey own = EntityKey.of(entity);
     return shown(
@@ -115,7 +117,10 @@ abstract class Twins {
                     ? Gathered.unlinked(part, link, parts.get(link.part()))
                     : Gathered.encode(
                         reading.of(
-                            alone, key, part.readAt(0, shard.catalog(), time, asOf), Inputs.NONE)));
+                            alone,
+                            key,
+                            part.readAt(0, shard.catalog(), time, asOf, snapshot),
+                            Inputs.NONE)));
           }
           return reading.of(plan, own, time, Inputs.NONE.with(new Gathered(parts)));
         });

@@ -33,13 +33,12 @@ public record Counting(@Nullable LocalDays days, Feed feed) {
   /**
    * That of an aggregate over a source.
    *
-   * @param asOf the acceptance time whose calendars count
-   * @param fedAt that whose feed does: the same, or the snapshot for a simulated value
+   * @param asOf the acceptance time that is read, or the snapshot for a simulated value
    */
   public static Counting of(
-      Feature feature, TableHistory source, ClusterRecord cluster, long asOf, long fedAt) {
+      Feature feature, TableHistory source, ClusterRecord cluster, long asOf) {
     LocalDays days = feature.days().at(cluster.calendars(), asOf);
-    long loadedSince = loadedSince(source.table(), cluster, fedAt);
+    long loadedSince = loadedSince(source.table(), cluster, asOf);
     if (loadedSince == Times.BEGINNING) {
       return new Counting(days, Feed.STREAM);
     }
@@ -56,15 +55,15 @@ public record Counting(@Nullable LocalDays days, Feed feed) {
 
   /**
    * Since when a source's windows have gone by its loads, or {@link Times#BEGINNING} if they did
-   * not at {@code fedAt}.
+   * not at {@code asOf}.
    */
-  public static long loadedSince(Table source, ClusterRecord cluster, long fedAt) {
-    if (!source.isBatchSource() || !cluster.follows(Level.V0_5, fedAt)) {
+  public static long loadedSince(Table source, ClusterRecord cluster, long asOf) {
+    if (!source.isBatchSource() || !cluster.follows(Level.V0_5, asOf)) {
       return Times.BEGINNING;
     }
     long upgradedAt = cluster.levels().beganAt(Level.V0_5);
     if (source.formerStream() instanceof Table.FormerStream stream) {
-      return stream.until() <= fedAt ? Math.max(stream.until(), upgradedAt) : Times.BEGINNING;
+      return stream.until() <= asOf ? Math.max(stream.until(), upgradedAt) : Times.BEGINNING;
     }
     return Math.max(source.createdAt(), upgradedAt);
   }

@@ -206,7 +206,7 @@ record RowsBehind(
     List<Needed> windows =
         catalog.pinned(order.refs()).stream()
             .filter(feature -> feature.view().tableId() == table.id())
-            .map(feature -> catalog.featureAt(feature, asOf, asOf))
+            .map(feature -> catalog.featureAt(feature, asOf))
             .map(feature -> extent.needs(feature, order.eventTime(), asOf))
             .toList();
     return new TimeRange(

@@ -295,7 +295,7 @@ public final class Gatherer {
             Rerouting.start(
                 timeline, map -> read(map, part, asks, times, into, order, ticket, mayEvaluate));
     if (part.calendars().size() == 1) {
-      return readAt.apply(timesOf(part, 0, asks), column);
+      return readAt.apply(timesOf(part, 0, asks, order), column);
     }
     // Calendars disagree only across a change of the clocks, so this is mostly one reading too.
     Map<LongList, CompletableFuture<Column>> readings = new HashMap<>();
@@ -303,7 +303,7 @@ public final class Gatherer {
     for (int calendar = 0; calendar < part.calendars().size(); calendar++) {
       byCalendar.add(
           readings.computeIfAbsent(
-              timesOf(part, calendar, asks),
+              timesOf(part, calendar, asks, order),
               times -> readAt.apply(times, new Column(column.keys(), column.answers().clone()))));
     }
     return readings.size() == 1
@@ -313,10 +313,13 @@ public final class Gatherer {
                 _ -> pick(part, byCalendar.stream().map(CompletableFuture::join).toList(), column));
   }
 
-  private LongList timesOf(PlanPart part, int calendar, List<Ask> asks) {
+  private LongList timesOf(PlanPart part, int calendar, List<Ask> asks, Order order) {
     Catalog catalog = timeline.catalog();
     LongList times = new LongArrayList(asks.size());
-    asks.forEach(ask -> times.add(part.readAt(calendar, catalog, ask.eventTime(), ask.asOf())));
+    asks.forEach(
+        ask ->
+            times.add(
+                part.readAt(calendar, catalog, ask.eventTime(), ask.asOf(), order.instant())));
     return times;
   }
 

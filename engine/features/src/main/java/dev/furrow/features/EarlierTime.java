@@ -1,0 +1,43 @@
+package dev.furrow.features;
+
+import dev.furrow.catalog.views.Feature;
+import dev.furrow.core.FieldType;
+import dev.furrow.core.LocalDays;
+import dev.furrow.core.Times;
+import dev.furrow.features.expr.Expr;
+import dev.furrow.features.expr.Frame;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A derived feature's event time under {@code ago}, which goes with that of the aggregates it uses.
+ *
+ * @param definedAt when the first of those was
+ */
+record EarlierTime(Expr time, long ago, LocalDays days, long definedAt) implements Expr {
+  static EarlierTime of(int placeOfTime, long ago, List<Feature> aggregates) {
+    List<LocalDays> zones =
+        aggregates.stream()
+            .flatMap(one -> Stream.ofNullable(one.counting().days()))
+            .distinct()
+            .toList();
+    return new EarlierTime(
+        new Expr.Variable(placeOfTime, FieldType.TIMESTAMP),
+        ago,
+        zones.size() == 1 ? zones.getFirst() : LocalDays.UTC,
+        aggregates.stream()
+            .mapToLong(one -> one.state().definedAt())
+            .min()
+            .orElse(Times.BEGINNING));
+  }
+
+  @Override
+  public FieldType type() {
+    return FieldType.TIMESTAMP;
+  }
+
+  @Override
+  public long bits(Frame frame) {
+    return days.minus(time.bits(frame), ago);
+  }
+}
