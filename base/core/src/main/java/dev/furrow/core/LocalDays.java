@@ -53,6 +53,10 @@ public final class LocalDays {
     return text;
   }
 
+  public ZoneRules rules() {
+    return rules;
+  }
+
   public String zone() {
     return zone;
   }

@@ -32,7 +32,8 @@ sealed class FileOptions extends TextOptions permits RowOptions {
         new TimeRules(
             timeZone != null ? timeZone : defined.zone(),
             timeUnit != null ? timeUnit : defined.unit(),
-            timeFormat != null ? timeFormat : defined.format());
+            timeFormat != null ? timeFormat : defined.format(),
+            defined.calendar());
     if (timeFormat != null && rules.lacksZone()) {
       throw FurrowException.badInput(
           "--time-format needs the zone that such times are in; add --time-zone UTC, or one such as Europe/Prague");

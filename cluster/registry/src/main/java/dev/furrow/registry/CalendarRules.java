@@ -5,6 +5,8 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Calendars;
 import dev.furrow.core.Level;
 import dev.furrow.core.LocalDays;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,12 +36,33 @@ final class CalendarRules {
       put(
           deliberation,
           known.with(new Calendars.Edition(deliberation.time, report.release(), days)));
+      for (Table table : deliberation.catalog.tables()) {
+        if (table.days() instanceof LocalDays own && own.zone().equals(days.zone())) {
+          deliberation.change(new Change.PutTable(withCalendar(table, days)));
+        }
+      }
       if (known.editionAt(days.zone(), deliberation.time) instanceof Calendars.Edition former) {
         String detail = "from %s to %s".formatted(former.release(), report.release());
         deliberation.audit("amend_time_zone", days.zone(), detail, null);
       }
     }
     return deliberation.done();
+  }
+
+  /** Has the table's local times read by the rules that windows count in. */
+  static Table withKeptRules(Deliberation deliberation, Table table) {
+    Calendars known = deliberation.catalog.cluster().calendars();
+    return table.days() instanceof LocalDays own
+            && known.editionAt(own.zone(), Times.NEVER) instanceof Calendars.Edition edition
+        ? withCalendar(table, edition.days())
+        : table;
+  }
+
+  private static Table withCalendar(Table table, LocalDays days) {
+    TableSchema schema = table.schema();
+    return table.with(
+        schema.withTime(schema.timeColumn(), schema.timeRules().withCalendar(days)),
+        table.stream());
   }
 
   private static void put(Deliberation deliberation, Calendars calendars) {

@@ -114,6 +114,7 @@ final class TableChanges {
   private Table define(Table declared, List<String> edits) {
     Table before = find(declared.name());
     Table table = before == null ? create(declared) : edit(before, declared, edits);
+    table = CalendarRules.withKeptRules(deliberation, table);
     if (before == null && table.hasUnknownPosts() && deliberation.since(Level.V0_4)) {
       table = table.withUnposted(new TimeRange(deliberation.time, Times.NEVER));
     } else if (before != null && declared.isBatchSource() && !table.isBatchSource()) {

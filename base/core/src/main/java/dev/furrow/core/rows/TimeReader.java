@@ -3,6 +3,7 @@ package dev.furrow.core.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -17,6 +18,8 @@ import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -307,18 +310,26 @@ final class TimeReader {
         written == null ? zone : ZoneId.of(written));
   }
 
-  private static long resolve(LocalDate date, @Nullable LocalTime time, @Nullable ZoneId where) {
+  private long resolve(LocalDate date, @Nullable LocalTime time, @Nullable ZoneId where) {
     if (where == null) {
       throw Cell.bad(
           time == null ? date : date.atTime(time),
           "has no time zone; write one, or give the definition a time_zone such as UTC"
               + " (for a file, --time-zone)");
     }
+    LocalDays kept = rules.calendar();
+    ZoneRules clocks =
+        kept != null && where.getId().equals(kept.zone()) ? kept.rules() : where.getRules();
     if (time == null) {
-      return Times.of(date.atStartOfDay(where).toInstant());
+      LocalDateTime midnight = date.atStartOfDay();
+      ZoneOffsetTransition change = clocks.getTransition(midnight);
+      return Times.of(
+          change != null && change.isGap()
+              ? change.getInstant()
+              : midnight.toInstant(clocks.getOffset(midnight)));
     }
     LocalDateTime local = date.atTime(time);
-    List<ZoneOffset> offsets = where.getRules().getValidOffsets(local);
+    List<ZoneOffset> offsets = clocks.getValidOffsets(local);
     if (offsets.size() != 1) {
       throw clockChange(local, where, offsets.isEmpty() ? "does not exist" : "happens twice");
     }

@@ -2,6 +2,7 @@ package dev.furrow.core.rows;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
+import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
@@ -34,8 +35,14 @@ import org.jspecify.annotations.Nullable;
  *     utc_} says outright
  * @param format {@code time_format}: a {@link DateTimeFormatter} pattern, in UTC where an old
  *     definition {@link #lacksZone}. A two-digit year may have its first year behind it, in braces
+ * @param calendar the cluster's rules for the zone, if it keeps any. They go before the reader's
+ *     Java
  */
-public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable String format) {
+public record TimeRules(
+    @Nullable String zone,
+    @Nullable String unit,
+    @Nullable String format,
+    @Nullable LocalDays calendar) {
   public static final TimeRules STRICT = new TimeRules(null, null, null);
 
   private static final List<String> UNITS = List.of("s", "ms", "us", "ns");
@@ -64,6 +71,14 @@ public record TimeRules(@Nullable String zone, @Nullable String unit, @Nullable 
     if (format != null) {
       requireComplete(format);
     }
+  }
+
+  public TimeRules(@Nullable String zone, @Nullable String unit, @Nullable String format) {
+    this(zone, unit, format, null);
+  }
+
+  public TimeRules withCalendar(LocalDays days) {
+    return new TimeRules(zone, unit, format, days);
   }
 
   /** Whether the format spells times without a zone, and nothing says which they are in. */
