@@ -4,4 +4,4 @@
 
 **Likely cause.** A read that sleeps gives up its core, by design. The test took its spinning reads never to sleep, but the JVM's own locks can put one to sleep, above all while 33 threads start at once.
 
-**Fix.** The test was wrong. It hands in the extra read once the others spin. If that begins, the test fails unless Linux counted a sleep of one of the others, and it fails anyway the third time.
+**Fix.** The test was wrong. It hands in the extra read once the others spin. If that begins, the test fails unless Linux counted a sleep of one of the others, and it fails anyway the second time.

@@ -164,7 +164,7 @@ class MonitorRulesTest {
     IntStream.range(0, Monitor.RESULTS_KEPT).forEach(_ -> fail("one", 3));
     long full = cluster.catalog().size().total();
     IntStream.range(0, 20).forEach(_ -> fail("one", 3));
-    assertThat(cluster.catalog().size().total()).isEqualTo(full);
+    assertThat(cluster.catalog().size().total()).isEqualTo(full).isLessThan(109_000);
     cluster.apply(MONITOR.formatted("two", "risk", "risk", "rollback, retired: true"));
     assertThat(cluster.catalog().size().total()).isLessThan(70_000);
     assertThat(Catalog.decode(cluster.catalog().encode()).monitors()).hasSize(1);

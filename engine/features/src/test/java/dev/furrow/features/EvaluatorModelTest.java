@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random histories read through the real store, against a model that shares no code with it. */
@@ -167,13 +168,20 @@ class EvaluatorModelTest {
     }
   }
 
+  static Stream<Arguments> seedsOfBothCadences() {
+    return seeds()
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
+  }
+
   @ParameterizedTest
-  @MethodSource("seeds")
-  void everyReadAndTrainingRowOfABatchSourceEqualsTheModel(int seed, @TempDir Path folder) {
+  @MethodSource("seedsOfBothCadences")
+  void everyReadAndTrainingRowOfABatchSourceEqualsTheModel(
+      int seed, boolean daily, @TempDir Path folder) {
     random = new Random(3000 + seed);
     lending = new RandomLending(random).mostlyNarrow();
     batch = true;
-    isDaily = seed % 2 == 0;
+    isDaily = daily;
     try (Shard opened = new Shard(folder)) {
       shard = opened;
       shard.define(

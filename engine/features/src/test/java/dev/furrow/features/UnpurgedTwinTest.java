@@ -22,8 +22,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -80,7 +82,7 @@ class UnpurgedTwinTest {
   /** By entity, when one of those was first withdrawn. Nobody can tell whether it was the last. */
   private final Map<Integer, Long> inDoubtSince = new HashMap<>();
 
-  private final Map<Place, Long> patchedAwayAt = new HashMap<>();
+  private final NavigableMap<Long, Predicate<Place>> patchedAway = new TreeMap<>();
   private long purgedAt = Times.BEGINNING;
   private long purgedBefore = Times.BEGINNING;
 
@@ -170,7 +172,7 @@ class UnpurgedTwinTest {
 
   /** A streamed row yields to such a patch, but only while its retraction is kept. */
   private boolean wasPatchedAwayAndPurged(Place place) {
-    return patchedAwayAt.getOrDefault(place, Times.NEVER) < purgedAt;
+    return patchedAway.headMap(purgedAt).values().stream().anyMatch(away -> away.test(place));
   }
 
   private static Predicate<Place> retractedBy(String rows) {
@@ -200,6 +202,8 @@ class UnpurgedTwinTest {
       each(shard -> shard.submit(revert));
       if (batch.publishedAt() < purgedAt) {
         withdraw(batch.places());
+      } else {
+        patchedAway.remove(batch.publishedAt());
       }
     }
   }
@@ -239,10 +243,7 @@ class UnpurgedTwinTest {
       revertible.add(
           new Batch(id, twin.now(), null, rows.lines().map(Place::of).toList()::contains));
       withdraw(retractedBy(rows));
-      rows.lines()
-          .map(Place::of)
-          .filter(retractedBy(rows))
-          .forEach(place -> patchedAwayAt.putIfAbsent(place, twin.now()));
+      patchedAway.put(twin.now(), retractedBy(rows));
     } else {
       revertible.add(new Batch(id, twin.now(), range, place -> range.contains(place.time())));
       withdraw(revertible.getLast().places());

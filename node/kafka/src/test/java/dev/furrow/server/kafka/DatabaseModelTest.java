@@ -114,7 +114,7 @@ class DatabaseModelTest {
       Story story = new Story(folder.resolve("" + seed), seed, writers);
       try (story) {
         story.play();
-        unmarkable += story.unmarkable;
+        unmarkable += story.isLastUnmarkable ? 1 : 0;
       } catch (AssertionError e) {
         failures.add(
             "seed %d, %s: %s"
@@ -128,7 +128,7 @@ class DatabaseModelTest {
             "%d failed. The shortest is %s%n%s",
             failures.size(), shortest, String.join("\n", failures))
         .isEmpty();
-    assertThat(unmarkable).as("answers that must have no mark").isPositive();
+    assertThat(unmarkable).as("stories whose last answer must have no mark").isPositive();
   }
 
   @Test
@@ -186,7 +186,7 @@ class DatabaseModelTest {
     private record Answer(List<Long> values, boolean isMarked) {}
 
     final List<String> diary = new ArrayList<>();
-    int unmarkable;
+    boolean isLastUnmarkable;
     private final Random random;
     private final Debezium connector;
     private final Reading reading;
@@ -632,7 +632,7 @@ class DatabaseModelTest {
               ? List.of(rows.stream().mapToLong(Tuple::amount).sum(), (long) rows.size())
               : List.of(newest == null ? 0 : newest.amount());
       boolean isExcused = mayMark(question.borrower()) || isAhead;
-      unmarkable += isExcused ? 0 : 1;
+      isLastUnmarkable = !isExcused;
       boolean isRight = answer.isMarked() ? isExcused : answer.values().equals(truth);
       if (tied.contains(question.borrower())) {
         isRight |=

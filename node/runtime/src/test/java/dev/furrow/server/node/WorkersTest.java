@@ -53,7 +53,7 @@ class WorkersTest {
   /** A read that sleeps rightly gives up its core, and the JVM's own locks can put one to sleep. */
   private static void assertNoMoreBeginWithin(Duration watch) throws InterruptedException {
     for (int trial = 1; !isWatchedWithoutASleep(watch); trial++) {
-      assertThat(trial).as("more threads than cores, in every trial").isLessThan(3);
+      assertThat(trial).as("more threads than cores, in every trial").isLessThan(2);
     }
   }
 

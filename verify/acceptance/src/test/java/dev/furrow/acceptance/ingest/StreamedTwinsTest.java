@@ -87,7 +87,8 @@ class StreamedTwinsTest {
       }
 
       // Lag marks too, so what has lost nothing need only become plain.
-      List<String> truth = answers(whole);
+      List<String> truth =
+          eventually().pollInSameThread().until(() -> answers(whole), all -> !all.contains(MARKED));
       assertThat(truth).hasSize(3 * BORROWERS).doesNotContain(MARKED);
       eventually()
           .pollInSameThread()
