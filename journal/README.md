@@ -553,7 +553,20 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [1214](bugs/1214-created-as-time-or-path.md) | `created` was dropped if it was the time column or a path |
 | [1215](bugs/1215-pieces-of-a-wide-table.md) | Python's pieces were too large for a wide table |
 | [1216](bugs/1216-returned-row-dated-back.md) | A returned row that was dated back went missing |
+| [1230](bugs/1230-withdrawals-come-back-around-a-recovery.md) | Erased keys and revoked tokens came back around a recovery |
+| [1231](bugs/1231-waiver-repeats-nothing.md) | `despite the lost record:` repeated nothing |
+| [1232](bugs/1232-damaged-last-points-pass.md) | A recovery was confirmed in silence over damaged last points |
+| [1233](bugs/1233-restart-excuses-a-dead-feed.md) | A restarted node excused a feed that had died earlier |
+| [1234](bugs/1234-outage-blames-a-slow-feed.md) | An outage rolled back a version whose feed usually runs late |
+| [1235](bugs/1235-purged-misses-a-key-with-punctuation.md) | An erasure showed `purged` while a reject had the key in single quotes |
+| [1236](bugs/1236-late-confirmation-rolls-back.md) | A late confirmation of a restore rolled back a sound champion |
+| [1237](bugs/1237-gate-evidence-keeps-a-key.md) | A gate's evidence kept a purged key |
+| [1238](bugs/1238-explanation-gone-for-a-corrected-value.md) | A decision could not be explained, though all its rows were kept |
+| [1239](bugs/1239-holder-without-a-username-refused.md) | The holder that `whoami` showed was refused |
+| [1240](bugs/1240-mark-under-way-keeps-a-purged-key.md) | A reject's mark kept a purged key |
+| [1241](bugs/1241-copies-differ-after-an-old-purge.md) | Copies differ on 410 for rows that 0.4.0 purged |
 | [1250](bugs/1250-untimed-deletion-of-an-entity.md) | An entity's untimed deletion takes a later row in a grown topic |
+| [1251](bugs/1251-needless-marks-from-unlinkings.md) | A record with a null entity marked a row that was deleted anyway |
 | [1260](bugs/1260-four-tests-were-loosened.md) | Four tests were looser than before |
 | [1261](bugs/1261-old-source-cannot-become-a-change-feed.md) | With an archive, an old source could not gain `fixed_entity` |
 | [1270](bugs/1270-older-features-count-days-in-utc.md) | Features from before 0.5.0 went on counting days in UTC |
@@ -565,3 +578,20 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [1294](bugs/1294-lost-donor-fails-a-sound-node.md) | A donor's death made a sound node report a failing disk |
 | [1300](bugs/1300-drift-by-chance-in-a-small-holdout.md) | A feature that is mostly zero drifted by chance in a small holdout |
 | [1301](bugs/1301-test-of-cores-fails-now-and-then.md) | `WorkersTest` failed now and then |
+| [1310](bugs/1310-paused-backups-have-no-age.md) | Paused backups reported an age of 0 |
+| [1311](bugs/1311-restart-pauses-a-sound-job.md) | A planned restart paused a sound job for its whole time again |
+| [1312](bugs/1312-exponents-swell-the-log.md) | Exponents took a decision's inputs to 26 times their limit |
+| [1313](bugs/1313-idle-topics-slow-a-backlog.md) | Idle topics made a backlog take ten times as long |
+| [1320](bugs/1320-older-feature-trains-in-utc.md) | An older feature was trained in UTC days, and served in local ones |
+| [1321](bugs/1321-older-java-reads-rows-by-old-law.md) | An older Java read rows by the old law, while windows counted the new |
+| [1330](bugs/1330-unlinking-without-a-time.md) | A row went on counting if its time was set to null with its entity |
+| [1331](bugs/1331-one-posts-changes-hid-a-row.md) | One post's changes hid a row from its unlinking |
+| [1332](bugs/1332-old-retraction-took-a-moved-row.md) | A retraction from before `fixed_entity` took its row at every time |
+| [1333](bugs/1333-unlinking-in-a-view-without-row-keys.md) | A view whose keys name no row serves an unlinked one |
+| [1334](bugs/1334-keyless-deletion-marks-the-table.md) | Deleting a keyless row without a time marked the whole table |
+| [1335](bugs/1335-first-post-cannot-be-unlinked.md) | A row posted before its shard's first record could not be unlinked |
+| [1336](bugs/1336-metadata-passed-for-a-slip.md) | A tool's own field passed for a slip in a name |
+| [1350](bugs/1350-purged-misses-a-key-with-a-percent-sign.md) | An erasure showed `purged` while a reject had a key with `%40` |
+| [1351](bugs/1351-old-evidence-stays-in-the-registry.md) | A key in 0.4.0's gate evidence stays in the registry's files after `purged` |
+| [1352](bugs/1352-resent-row-dated-ahead-outlives-its-erasure.md) | An erased row that is dated ahead comes back if it is sent again after a recovery |
+| [1353](bugs/1353-restore-applies-an-erasure-twice.md) | A restore of a recovery's lost time applied each erasure twice |

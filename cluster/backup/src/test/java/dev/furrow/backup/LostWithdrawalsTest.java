@@ -12,6 +12,7 @@ import dev.furrow.core.Erasure;
 import dev.furrow.core.Times;
 import dev.furrow.core.backup.RestoreOptions;
 import dev.furrow.registry.Command;
+import dev.furrow.registry.LastingChanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,6 +67,18 @@ class LostWithdrawalsTest {
     pointsSinceTheErasure().subList(0, 3).forEach(cluster.objects::delete);
 
     assertThatThrownBy(() -> withdrawn()).hasMessageContaining("despite the lost record:");
+  }
+
+  @Test
+  void aRestoreThatHasTheErasureDoesNotTakeItsRepetitionForAnother() {
+    Catalog recovered = cluster.catalog();
+    Catalog confirmed = recovered.with(withdrawn());
+    var repeated = confirmed.allErasures().getFirst();
+    Catalog lost =
+        recovered.with(List.of(new Change.AddErasure(repeated.repeatedAt(repeated.at()))));
+
+    assertThat(new LastingChanges(lost, burnedAt, confirmed, List.of()).applied().allErasures())
+        .isEqualTo(lost.allErasures());
   }
 
   @Test

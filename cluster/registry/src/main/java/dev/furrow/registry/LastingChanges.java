@@ -113,11 +113,11 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
 
   private List<Change> erasures() {
     Set<Erasure> known = new HashSet<>();
-    restored.allErasures().forEach(one -> known.add(one.with(null)));
+    restored.allErasures().forEach(one -> known.add(identityOf(one)));
     List<Erasure> added =
         new ArrayList<>(
             own.allErasures().stream()
-                .filter(one -> known.add(one.with(null)))
+                .filter(one -> known.add(identityOf(one)))
                 .map(one -> one.since() > time ? one : one.repeatedAt(time + 1))
                 .toList());
     Map<Erasure, Long> lastOfKey = new HashMap<>();
@@ -163,6 +163,11 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
 
   private boolean isOfSameCluster(Catalog other) {
     return other.cluster().id().equals(restored.cluster().id());
+  }
+
+  /** The same for an erasure and its repetition. */
+  private static Erasure identityOf(Erasure one) {
+    return new Erasure(one.entityType(), one.place(), one.digest(), one.at(), 0);
   }
 
   private static Erasure keyOf(Erasure one) {

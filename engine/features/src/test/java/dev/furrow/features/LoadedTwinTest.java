@@ -153,14 +153,27 @@ class LoadedTwinTest extends Twins {
   @ParameterizedTest
   @MethodSource("seeds")
   void aWeekOfRowsDatedAtMidnightHasItsSevenDaysInEveryZone(int seed) {
+    open(seed, Level.NEWEST);
+    pickZone();
+    whole.define(ledger(""));
+    assertEachWeekHasSevenDays();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andAfterAnUpgradeOrAChangeOfFeed(int seed) {
     open(seed, seed % 2 == 0 ? Level.V0_4 : Level.NEWEST);
     pickZone();
-    if (seed % 3 == 0) {
+    if (seed % 2 != 0 || seed % 3 == 0) {
       String stream = "watermark: caught_up, complete_from: 2027-01-01T00:00:00Z";
       whole.define(ledger("").replace("feed: batch, max_lag: 9000d", stream));
     }
     whole.define(ledger(""));
     finishUpgrade(whole);
+    assertEachWeekHasSevenDays();
+  }
+
+  private void assertEachWeekHasSevenDays() {
     List<LocalDate> days = LocalDate.of(2026, 2, 1).datesUntil(LocalDate.of(2026, 11, 20)).toList();
     days.forEach(day -> add(midnight(day)));
 

@@ -26,10 +26,12 @@ final class Spellings {
   /** The search of a longer record would take seconds. */
   static final int MOST_BYTES = 128 << 10;
 
-  /** Those of JSON, Python and URLs. */
+  /** Those of JSON and Python. */
   private static final Pattern ESCAPE =
       Pattern.compile(
-          "\\\\u(?<unit>\\p{XDigit}{4})|(?<bytes>(?:(?:\\\\x|%)\\p{XDigit}{2})++)|\\\\[\"'\\\\/bfnrt]");
+          "\\\\u(?<unit>\\p{XDigit}{4})|(?<bytes>(?:\\\\x\\p{XDigit}{2})++)|\\\\[\"'\\\\/bfnrt]");
+
+  private static final Pattern URL_ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
 
   /** Each encoding doubles the backslashes, so no real record has had as many. */
   private static final int MOST_ENCODINGS = 8;
@@ -42,8 +44,16 @@ final class Spellings {
         .map(charset -> new String(record, charset))
         .distinct()
         .flatMap(
-            text -> Stream.iterate(text, Spellings::unescaped).limit(MOST_ENCODINGS).distinct())
+            text -> Stream.iterate(text, last -> urlDecoded(unescaped(last))).limit(MOST_ENCODINGS))
+        .distinct()
+        .flatMap(Spellings::readingsOf)
+        .distinct()
         .forEach(text -> forEachStretch(text, isOfInterest, visitor));
+  }
+
+  /** A key may itself have what looks like the other kind of escape. */
+  private static Stream<String> readingsOf(String text) {
+    return Stream.of(text, unescaped(text), urlDecoded(text), urlDecoded(text.replace('+', ' ')));
   }
 
   /** A wrong one may be why it was rejected. In UTF-16, any punctuation has a zero byte. */
@@ -91,13 +101,23 @@ final class Spellings {
     return ESCAPE.matcher(text).replaceAll(escape -> Matcher.quoteReplacement(meaningOf(escape)));
   }
 
+  private static String urlDecoded(String text) {
+    return URL_ESCAPES
+        .matcher(text)
+        .replaceAll(run -> Matcher.quoteReplacement(textOf(run.group().replace("%", ""))));
+  }
+
+  private static String textOf(String hex) {
+    byte[] bytes = HexFormat.of().parseHex(hex);
+    String text = new String(bytes, UTF_8);
+    return Arrays.equals(text.getBytes(UTF_8), bytes) ? text : new String(bytes, ISO_8859_1);
+  }
+
   private static String meaningOf(MatchResult escape) {
     if (escape.group("unit") instanceof String hex) {
       return Character.toString(Integer.parseInt(hex, 16));
     } else if (escape.group("bytes") instanceof String run) {
-      byte[] bytes = HexFormat.of().parseHex(run.replace("\\x", "").replace("%", ""));
-      String text = new String(bytes, UTF_8);
-      return Arrays.equals(text.getBytes(UTF_8), bytes) ? text : new String(bytes, ISO_8859_1);
+      return textOf(run.replace("\\x", ""));
     }
     return escape.group().replace("\\/", "/").translateEscapes();
   }
