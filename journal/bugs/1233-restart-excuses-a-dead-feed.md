@@ -13,7 +13,7 @@ The cluster may since have been up for as long as it has been down, between 30 s
 
 **Cost.** What the registry does not record excuses nothing, so such a lag can fail a gate or roll back a sound version:
 
-- outages and failovers before an upgrade to 0.5.0 is finished;
+- outages and failovers before an upgrade to 0.5.0 is finished (`InterruptionsTest.evenIfTheUpgradeWasNotFinished` is expected to fail);
 - the loss of a topic's reader that leads no shard;
 - a shard that lacked a majority, while the registry had one, for longer than the tolerance and 5 s.
 

@@ -15,3 +15,5 @@
 | Every copy answers | One lacks the rows, and its note does not say whether any stood. |
 | Every copy refuses whatever 0.4.0 may have taken | No copy knows what the others took, so right answers of committed instants would become 410 on all. |
 | Rebuilding every copy from one at the finish | That would work, but moves all the data. |
+
+**No test.** Today's code removes no expired row below level 5, and a rebuild of the copies is out of an in-process store's reach. It takes a cluster of 0.4.0.

@@ -39,5 +39,9 @@
       <artifactId>arrow-memory-unsafe</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.furrow</groupId>
+      <artifactId>furrow-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

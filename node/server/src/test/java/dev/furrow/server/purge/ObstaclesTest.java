@@ -1,24 +1,33 @@
 package dev.furrow.server.purge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Change;
+import dev.furrow.catalog.Changes;
 import dev.furrow.catalog.Purge;
+import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.parse.DefinitionParser;
+import dev.furrow.catalog.parse.ModelParser;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Field;
+import dev.furrow.core.FieldType;
 import dev.furrow.core.Json;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Row;
+import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.net.ClusterIdentity;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.NodeAddress;
@@ -28,26 +37,37 @@ import dev.furrow.registry.Proposal;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.kafka.ErasedRejects;
 import dev.furrow.server.kafka.Filings;
 import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.store.Loads;
+import dev.furrow.store.LocalNeed;
+import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;
+import dev.furrow.store.Sight;
 import dev.furrow.store.engine.Storage;
 import dev.furrow.testing.KnownBug;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,11 +88,8 @@ class ObstaclesTest {
     List<NodeRecord> founders = List.of(new NodeRecord("a", "localhost", 1, "a", false));
     submit(new Command.CreateCluster("test", 1, 1, founders, "0".repeat(64)));
     publishALoadThatChanges("4711");
-    for (Level next : List.of(Level.V0_4, Level.V0_5)) {
-      level = next;
-      submit(new Command.ReportLevels(Map.of("a", level.number())));
-      submit(new Command.RaiseLevel(level.number()));
-    }
+    upgradeTo(Level.V0_4);
+    upgradeTo(Level.V0_5);
 
     try (Storage storage = new Storage(1 << 20, 1, SegmentHook.NONE);
         ShardStore store = storage.open(folder, Loads.NONE, _ -> {})) {
@@ -115,6 +132,135 @@ class ObstaclesTest {
     assertThat(purgesBegun).isEqualTo(1);
   }
 
+  @Test
+  @KnownBug(failsWith = "shows purged while a reject has the key")
+  void oneWhoseWriteStallsThroughAWholePurgeIsFoundByTheNext(@TempDir Path folder) {
+    ShardWrite stalled = recordOfAnErasedKey().whole();
+    try (Storage storage = new Storage(1 << 20, 1, SegmentHook.NONE);
+        ShardStore store = storage.open(folder, Loads.NONE, _ -> {})) {
+      purgeAndRemoveRows(store);
+      assertThat(awaited()).isNull();
+
+      write(store, stalled);
+      purgeAndRemoveRows(store);
+
+      boolean isKept = !ErasedRejects.heldUp(store, registry.catalog(), registry.time()).isEmpty();
+      assertThat(isKept && awaited() == null)
+          .as("shows purged while a reject has the key")
+          .isFalse();
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "shows purged while the annex has the key")
+  void theAnnexKeepsNoPurgedKeyInAnOldGateResult(@TempDir Path folder) throws IOException {
+    level = Level.V0_4;
+    List<NodeRecord> founders = List.of(new NodeRecord("a", "localhost", 1, "a", false));
+    submit(new Command.CreateCluster("test", 1, 1, founders, "0".repeat(64)));
+    String yaml =
+        """
+        sources: [{name: taps, team: t, entity: borrower, id: i, time: t, feed: batch}]
+        views: [{name: bureau, version: 1, team: t, entity: borrower, time: t, features: {n: long}}]
+        gates: [{model: risk, team: t, checks: {recorded: [review]}}]
+        """;
+    submit(
+        new Command.Apply(DefinitionParser.parse(List.of(new SourceFile("t.yaml", yaml))), null));
+    try (Storage storage = new Storage(1 << 20, 1, SegmentHook.NONE);
+        ShardStore store = storage.open(folder, Loads.NONE, _ -> {})) {
+      annexAResultThatNames("entity 4711", store);
+      assertThat(pagesIn(store)).contains("entity 4711");
+      upgradeTo(Level.V0_5);
+
+      erase(4711);
+      purgeAndRemoveRows(store);
+
+      boolean isKept = pagesIn(store).contains("entity 4711");
+      assertThat(isKept && awaited() == null)
+          .as("shows purged while the annex has the key")
+          .isFalse();
+    }
+  }
+
+  /** A result drops the key as it is made, so this writes the page's JSON as 0.4.0 did. */
+  private void annexAResultThatNames(String entity, ShardStore store) throws IOException {
+    String model = "{name: risk, team: t, features: ['bureau@v1:n'], model: {kind: external}}";
+    submit(
+        new Command.RegisterModel(
+            ModelParser.parse(new SourceFile("m.yaml", model), null, registry.catalog())));
+    String evidence = "it can't be measured: a label at 2025-03-01T00:00:00Z has no value";
+    submit(new Command.RecordResult("risk", 1, "review", false, evidence));
+    Change result = new Change.AddGateResult(registry.catalog().model("risk").results().getFirst());
+    String json =
+        jsonOf(Changes.encode(List.of(result))).replace("a label", "the label of " + entity);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(1);
+    try (var zipped = new GZIPOutputStream(bytes)) {
+      zipped.write(json.getBytes(UTF_8));
+    }
+    String digest = Sha256.hex(bytes.toByteArray());
+    TableSchema pages =
+        TableSchema.source(
+            TableSchema.ANNEX_ID,
+            "(annex pages)",
+            "digest",
+            List.of(new Field("base64", FieldType.STRING)));
+    Row page =
+        new Row(1)
+            .entity(EntityKey.of(digest))
+            .time(0)
+            .id(0)
+            .setString(0, Base64.getEncoder().encodeToString(bytes.toByteArray()));
+    write(
+        store,
+        ShardWrite.streamed(pages.id(), RowBatch.builder(pages).add(page).build(), List.of()));
+    submit(
+        new Command.MoveToAnnex(0, List.of(new Change.AnnexResults(digest, "risk", List.of(0)))));
+    assertThat(registry.catalog().model("risk").results().getFirst().annex()).isEqualTo(digest);
+  }
+
+  /** Each is small enough for one row. */
+  private String pagesIn(ShardStore store) throws IOException {
+    List<String> pages = new ArrayList<>();
+    store.scan(
+        TableSchema.ANNEX_ID,
+        TimeRange.ALL,
+        Sight.at(store.readableAt(), Loads.NONE),
+        row -> pages.add(String.valueOf(row.value(0))));
+    StringBuilder all = new StringBuilder();
+    for (String page : pages) {
+      all.append(jsonOf(Base64.getDecoder().decode(page)));
+    }
+    return all.toString();
+  }
+
+  private static String jsonOf(byte[] page) throws IOException {
+    try (var json = new GZIPInputStream(new ByteArrayInputStream(page, 1, page.length - 1))) {
+      return new String(json.readAllBytes(), UTF_8);
+    }
+  }
+
+  private void upgradeTo(Level next) {
+    level = next;
+    submit(new Command.ReportLevels(Map.of("a", level.number())));
+    submit(new Command.RaiseLevel(level.number()));
+  }
+
+  private void write(ShardStore store, ShardWrite write) {
+    submit(new Command.Tick(List.of()));
+    store.apply(store.position() + 1, registry.time(), write);
+    store.advance(registry.time());
+  }
+
+  private void purgeAndRemoveRows(ShardStore store) {
+    purgeNow(store);
+    store.advance(registry.time());
+    Purge purge = registry.catalog().purges().latest();
+    Removals removals = new Removals(registry.catalog(), purge, store);
+    store.purge(
+        new PurgeOrder(
+            purge.instant(), removals, Map.of(), _ -> LocalNeed.EVERYTHING, _ -> false, () -> {}));
+  }
+
   private Filings recordOfAnErasedKey() {
     level = Level.V0_5;
     List<NodeRecord> founders = List.of(new NodeRecord("a", "localhost", 1, "a", false));
@@ -131,16 +277,19 @@ class ObstaclesTest {
   private void purgeNow(Path folder) {
     try (Storage storage = new Storage(1 << 20, 1, SegmentHook.NONE);
         ShardStore store = storage.open(folder, Loads.NONE, _ -> {})) {
-      InvocationHandler node = onlyNode(store);
-      Timeline timeline = stub(Timeline.class, node);
-      Transport clean =
-          stub(Transport.class, (_, _, _) -> completedFuture(Json.bytes(NodePurge.Standing.CLEAN)));
-      var calls = new PurgeCalls(clean, timeline, null, null, null, () -> {});
-      try (var purges =
-          new PurgeCoordinator(
-              timeline, calls, obstaclesOf(node), null, new SimpleMeterRegistry())) {
-        purges.purgeNow();
-      }
+      purgeNow(store);
+    }
+  }
+
+  private void purgeNow(ShardStore store) {
+    InvocationHandler node = onlyNode(store);
+    Timeline timeline = stub(Timeline.class, node);
+    Transport clean =
+        stub(Transport.class, (_, _, _) -> completedFuture(Json.bytes(NodePurge.Standing.CLEAN)));
+    var calls = new PurgeCalls(clean, timeline, null, null, null, () -> {});
+    try (var purges =
+        new PurgeCoordinator(timeline, calls, obstaclesOf(node), null, new SimpleMeterRegistry())) {
+      purges.purgeNow();
     }
   }
 

@@ -4,10 +4,20 @@ import static dev.furrow.core.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Restores;
+import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.shards.NodeRecord;
+import dev.furrow.core.Level;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.registry.Command;
+import dev.furrow.registry.Proposal;
+import dev.furrow.registry.Registry;
+import dev.furrow.registry.Result;
+import dev.furrow.registry.Validity;
+import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +60,52 @@ class InterruptionsTest {
     assertThat(excusesAt(1_022, 990)).as("stopped before").isFalse();
     assertThat(excusesAt(1_022, 1_016)).as("stopped afterwards").isFalse();
     assertThat(excusesAt(1_050, 999)).as("never came back").isFalse();
+  }
+
+  @Test
+  void theRegistrysRecordOfAnOutageExcusesALag() {
+    recordAnOutageAt(Level.V0_5);
+
+    assertThat(excusesAt(1_022, 999)).isTrue();
+  }
+
+  @Test
+  @KnownBug(failsWith = "an outage before the upgrade was finished")
+  void evenIfTheUpgradeWasNotFinished() {
+    recordAnOutageAt(Level.V0_4);
+
+    assertThat(excusesAt(1_022, 999)).as("an outage before the upgrade was finished").isTrue();
+  }
+
+  /** A node of this release is down from 1,000 to 1,014, and then finishes any upgrade. */
+  private void recordAnOutageAt(Level level) {
+    Registry registry = new Registry();
+    List<NodeRecord> founders = List.of(new NodeRecord("a", "localhost", 1, "a", false));
+    Command create = new Command.CreateCluster("test", 1, 1, founders, "0".repeat(64));
+    registry
+        .apply(new Proposal(1_000 * SECOND, Actor.CLUSTER, null, create, level))
+        .result(Result.class);
+    submit(registry, 1_000, new Command.ReportLevels(Map.of("a", Level.V0_5.number())));
+    submit(registry, 1_014, new Command.Tick(List.of()));
+    assertThat(registry.catalog().cluster().level()).isEqualTo(level);
+    if (level != Level.V0_5) {
+      submit(registry, 1_015, new Command.RaiseLevel(Level.V0_5.number()));
+    }
+    outages.addAll(registry.catalog().cluster().outages());
+  }
+
+  private static void submit(Registry registry, int at, Command command) {
+    registry
+        .apply(
+            new Proposal(
+                at * SECOND,
+                Actor.CLUSTER,
+                null,
+                command,
+                Level.V0_5,
+                Validity.UNLIMITED,
+                /* isTimed= */ true))
+        .result(Result.class);
   }
 
   @Test
