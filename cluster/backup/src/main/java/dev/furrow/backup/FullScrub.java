@@ -5,10 +5,10 @@ import dev.furrow.core.backup.Backup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 
@@ -40,12 +40,15 @@ public final class FullScrub {
 
   public Findings run() {
     if (Lineage.of(objects) instanceof Lineage lineage) {
-      Set<Base> bases = new HashSet<>();
-      for (Chapter chapter : lineage.chapters) {
-        noting(
-            chapter.start(),
-            () -> bases.addAll(PointScrub.walk(lineage, chapter, objects.floor(), this::readSoon)));
-      }
+      Set<Base> bases = ConcurrentHashMap.newKeySet();
+      Lookahead.runFewAtOnce(
+          lineage.chapters,
+          chapter ->
+              noting(
+                  chapter.start(),
+                  () ->
+                      bases.addAll(
+                          PointScrub.walk(lineage, chapter, objects.floor(), this::readSoon))));
       readLogs();
       readFiles(bases);
     }
@@ -55,7 +58,7 @@ public final class FullScrub {
     return new Findings(lost);
   }
 
-  private void readSoon(Stretch stretch) {
+  private synchronized void readSoon(Stretch stretch) {
     unread.add(stretch);
     if (unread.size() == STRETCHES_AT_ONCE) {
       readLogs();
@@ -79,16 +82,17 @@ public final class FullScrub {
 
   /** A shard's own scrub can't stand in for this: it may have replaced a base's archived runs. */
   private void readFiles(Set<Base> bases) {
-    Map<Backup.File, Long> files = new HashMap<>();
-    for (Base base : bases) {
-      noting(
-          base.time(),
-          () ->
-              objects
-                  .contentsOf(base)
-                  .all()
-                  .forEach(file -> files.merge(file, base.time(), Math::max)));
-    }
+    Map<Backup.File, Long> files = new ConcurrentHashMap<>();
+    Lookahead.runAll(
+        List.copyOf(bases),
+        base ->
+            noting(
+                base.time(),
+                () ->
+                    objects
+                        .contentsOf(base)
+                        .all()
+                        .forEach(file -> files.merge(file, base.time(), Math::max))));
     removeIntact(files);
     if (!files.isEmpty()) {
       mend.accept(List.copyOf(files.keySet()));

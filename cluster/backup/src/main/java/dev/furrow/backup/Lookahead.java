@@ -14,14 +14,24 @@ import java.util.function.ToLongFunction;
 /** Hides the archive's latency by making a bounded number of calls ahead. */
 final class Lookahead {
   private static final int CALLS = 32;
+  private static final int FEW = 4;
   private static final long BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 256);
 
   private Lookahead() {}
 
   static <T> void runAll(List<T> items, Consumer<T> call) {
+    runAll(items, 0, call);
+  }
+
+  /** The same for calls that take much memory. */
+  static <T> void runFewAtOnce(List<T> items, Consumer<T> call) {
+    runAll(items, Math.ceilDiv(BYTES, FEW), call);
+  }
+
+  private static <T> void runAll(List<T> items, long bytesEach, Consumer<T> call) {
     inOrder(
         items,
-        _ -> 0,
+        _ -> bytesEach,
         item -> {
           call.accept(item);
           return item;

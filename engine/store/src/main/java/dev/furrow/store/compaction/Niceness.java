@@ -13,8 +13,11 @@ import org.slf4j.LoggerFactory;
  * pool that must not yield starts its threads in advance.
  */
 public final class Niceness {
-  /** Against one busy thread, a thread this nice gets a tenth of the CPU: its floor. */
+  /** Against one busy thread, a thread this nice gets a tenth of the CPU. */
   private static final int YIELDING = 10;
+
+  private static final int PRIO_PROCESS = 0;
+  private static final int THIS_THREAD = 0;
 
   private Niceness() {}
 
@@ -30,9 +33,9 @@ public final class Niceness {
       try {
         linker
             .downcallHandle(
-                linker.defaultLookup().findOrThrow("nice"),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT))
-            .invoke(YIELDING);
+                linker.defaultLookup().findOrThrow("setpriority"),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
+            .invoke(PRIO_PROCESS, THIS_THREAD, YIELDING);
       } catch (Throwable e) {
         LoggerFactory.getLogger(Niceness.class).warn("Batch work will compete with scoring", e);
       }

@@ -11,6 +11,7 @@ import dev.furrow.store.Upkeep;
 import dev.furrow.store.bytes.ArchiveCache;
 import dev.furrow.store.compaction.Merge;
 import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.compaction.YieldingPool;
 import dev.furrow.store.manifest.Spills;
 import dev.furrow.store.memory.MemoryBudget;
 import dev.furrow.store.table.LoadCache;
@@ -88,10 +89,8 @@ public final class Storage implements AutoCloseable {
             threads, threads, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), daemons("flush"));
     // One that a yielding thread started would yield too, for good.
     flushThreads.prestartAllCoreThreads();
-    mergeThreads = Executors.newFixedThreadPool(threads, Niceness.yieldingThreads("store-merge"));
-    longMergeThreads =
-        Executors.newFixedThreadPool(
-            (threads + 1) / 2, Niceness.yieldingThreads("store-long-merge"));
+    mergeThreads = YieldingPool.of("store-merge", threads);
+    longMergeThreads = YieldingPool.of("store-long-merge", (threads + 1) / 2);
     ageingThread = Executors.newSingleThreadExecutor(Niceness.yieldingThreads("store-ageing"));
     timer = Executors.newSingleThreadScheduledExecutor(daemons("timer"));
     var _ =

@@ -12,6 +12,7 @@ import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.jobs.PeerFiles;
 import dev.furrow.server.scheduling.Periodic;
+import dev.furrow.server.scheduling.SharedJobs;
 import dev.furrow.store.ArchivedRuns;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.LocalNeed;
@@ -19,7 +20,7 @@ import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Removal;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.compaction.YieldingPool;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -32,7 +33,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +57,7 @@ public final class ArchiveKeeper implements AutoCloseable {
   /** One kind of work, on every copy that is current. */
   private final class Pass implements AutoCloseable {
     private final Step step;
-    private final ExecutorService threads =
-        Executors.newFixedThreadPool(STORES_AT_ONCE, Niceness.yieldingThreads("archive"));
+    private final ExecutorService threads = YieldingPool.of("archive", STORES_AT_ONCE);
     private final Periodic schedule;
     volatile @Nullable String problem;
 
@@ -120,9 +119,9 @@ public final class ArchiveKeeper implements AutoCloseable {
   private final Pass shedding;
 
   /** An operator waits for these, and a pass that sheds a backlog may take hours. */
-  private final ExecutorService scrubbing =
-      Executors.newFixedThreadPool(STORES_AT_ONCE, Niceness.yieldingThreads("archive-scrub"));
+  private final ExecutorService scrubbing = YieldingPool.of("archive-scrub", STORES_AT_ONCE);
 
+  private final SharedJobs<ShardStore, Scrubbed> scrubs = new SharedJobs<>(scrubbing);
   private volatile long archivedBytes;
   private volatile long lackingBytes;
 
@@ -280,7 +279,7 @@ public final class ArchiveKeeper implements AutoCloseable {
 
   /** Reads all of a copy's archived files. */
   CompletableFuture<Scrubbed> scrub(int shard, ShardStore store) {
-    return CompletableFuture.supplyAsync(() -> scrubNow(shard, store), scrubbing);
+    return scrubs.run(store, () -> scrubNow(shard, store));
   }
 
   private Scrubbed scrubNow(int shard, ShardStore store) {

@@ -9,10 +9,11 @@ import dev.furrow.features.Summaries;
 import dev.furrow.net.Transport;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.scheduling.Periodic;
+import dev.furrow.server.scheduling.SharedJobs;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Upkeep;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.compaction.YieldingPool;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -25,7 +26,6 @@ import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -51,6 +51,11 @@ public final class DailyUpkeep implements AutoCloseable {
   private static final class Turn {
     final AtomicLong closedAt = new AtomicLong(Times.NEVER);
     volatile long restsUntilNanos = System.nanoTime();
+
+    synchronized Turn take(Consumer<Turn> work) {
+      work.accept(this);
+      return this;
+    }
   }
 
   /** Why an upkeep is asked for. */
@@ -67,6 +72,7 @@ public final class DailyUpkeep implements AutoCloseable {
   private final long dayStart;
   private final ExecutorService pool;
   private final Executor threads;
+  private final SharedJobs<ShardStore, Turn> renewals;
   private final Map<ShardStore, Turn> turns = Collections.synchronizedMap(new WeakHashMap<>());
   private final Periodic schedule;
   private final SummaryBuilders builders;
@@ -87,8 +93,9 @@ public final class DailyUpkeep implements AutoCloseable {
     this.summaries = new Summaries(timeline::catalog);
     this.dayStart = startsAt.toSecondOfDay() * Times.SECOND;
     int atOnce = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
-    pool = Executors.newFixedThreadPool(atOnce, Niceness.yieldingThreads("upkeep"));
+    pool = YieldingPool.of("upkeep", atOnce);
     threads = upkeep.counting(pool);
+    renewals = new SharedJobs<>(threads);
     FunctionCounter.builder("furrow.summary.scans", this, _ -> Evaluator.summarisedScans())
         .register(metrics);
     fetchedSummaries = metrics.counter("furrow.summaries.fetched");
@@ -123,7 +130,9 @@ public final class DailyUpkeep implements AutoCloseable {
   public CompletableFuture<Void> tend(int shard, ShardStore store, Urgency urgency) {
     Rounds rounds = Rounds.of(shard);
     if (urgency == Urgency.NOW) {
-      return inTurn(store, turn -> renewNow(store, rounds, turn));
+      return renewals
+          .run(store, () -> turnOf(store).take(turn -> renewNow(store, rounds, turn)))
+          .thenAccept(_ -> {});
     }
     long due = rounds.lastDue(store.readableAt());
     CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
@@ -222,13 +231,7 @@ public final class DailyUpkeep implements AutoCloseable {
 
   private CompletableFuture<Void> inTurn(ShardStore store, Consumer<Turn> work) {
     Turn turn = turnOf(store);
-    return CompletableFuture.runAsync(
-        () -> {
-          synchronized (turn) {
-            work.accept(turn);
-          }
-        },
-        threads);
+    return CompletableFuture.runAsync(() -> turn.take(work), threads);
   }
 
   private Turn turnOf(ShardStore store) {

@@ -18,6 +18,7 @@ import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Periodic;
+import dev.furrow.server.scheduling.SharedJobs;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Gauge;
@@ -51,6 +52,7 @@ public final class Nightly implements RouteGroup, AutoCloseable {
   private final Checkpoints checkpoints;
   private final DailyUpkeep daily;
   private final Runnable purge;
+  private final SharedJobs<ShardStore, Checkpoints.Verification> verifications;
   private final ShardCall<byte[], byte[]> onShard;
   private final Periodic schedule;
 
@@ -71,6 +73,7 @@ public final class Nightly implements RouteGroup, AutoCloseable {
     this.workers = workers;
     this.checkpoints = checkpoints;
     this.daily = daily;
+    verifications = new SharedJobs<>(daily.threads());
     onShard =
         calls.async(
             "nightly",
@@ -133,13 +136,13 @@ public final class Nightly implements RouteGroup, AutoCloseable {
   /** The long steps take the upkeep's threads, so that loads keep the batch threads. */
   private CompletableFuture<Checkpoints.Verification> check(
       int shard, ShardStore store, boolean tendsFirst) {
-    return CompletableFuture.runAsync(this::requireRoom, workers.background())
+    return CompletableFuture.runAsync(this::requireRoom, workers.interactive())
         .thenCompose(
             _ ->
                 tendsFirst
                     ? daily.tend(shard, store, DailyUpkeep.Urgency.NOW)
                     : CompletableFuture.completedFuture(null))
-        .thenApplyAsync(_ -> verify(store), daily.threads());
+        .thenCompose(_ -> verifications.run(store, () -> verify(store)));
   }
 
   private void requireRoom() {

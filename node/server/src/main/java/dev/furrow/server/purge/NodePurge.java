@@ -15,7 +15,7 @@ import dev.furrow.server.scheduling.Job;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Upkeep;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.compaction.YieldingPool;
 import dev.furrow.timeline.Timeline;
 import dev.furrow.timeline.wire.CheckedFile;
 import java.io.IOException;
@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,9 +66,8 @@ public final class NodePurge implements AutoCloseable {
   private final DailyUpkeep daily;
   private final CheckedFile<LogMark> logMark;
   private final ExecutorService pool =
-      Executors.newFixedThreadPool(
-          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD),
-          Niceness.yieldingThreads("purge"));
+      YieldingPool.of(
+          "purge", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD));
   private final Executor threads;
   private final Periodic schedule;
   private volatile long logPurged;
