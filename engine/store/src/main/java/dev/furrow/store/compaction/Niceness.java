@@ -31,11 +31,13 @@ public final class Niceness {
     if (System.getProperty("os.name").equals("Linux")) {
       Linker linker = Linker.nativeLinker();
       try {
+        // Not from this thread's own value, which may be that of another that yields.
+        int ofMainThread = (int) linker.downcallHandle(linker.defaultLookup().findOrThrow("getpriority"), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT)).invoke(PRIO_PROCESS, (int) ProcessHandle.current().pid());
         linker
             .downcallHandle(
                 linker.defaultLookup().findOrThrow("setpriority"),
                 FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
-            .invoke(PRIO_PROCESS, THIS_THREAD, YIELDING);
+            .invoke(PRIO_PROCESS, THIS_THREAD, ofMainThread + YIELDING);
       } catch (Throwable e) {
         LoggerFactory.getLogger(Niceness.class).warn("Batch work will compete with scoring", e);
       }
