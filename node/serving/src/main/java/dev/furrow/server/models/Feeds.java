@@ -28,18 +28,18 @@ public final class Feeds {
    *
    * @param table empty if the cluster's time is further from the clocks than any feed is behind
    * @param micros {@code Long.MAX_VALUE} if the feed has never delivered
-   * @param late the age of a batch table that has no max lag and has missed a load, or else 0. Its
-   *     team set no limit, so that marks an answer but refuses none. So does the lag of another
-   *     partition than the entity's.
+   * @param missedLoad the age of a batch table that has no max lag and has missed a load, or else
+   *     0. Its team set no limit, so that marks an answer but refuses none.
    * @param stream the stream that is furthest behind, from release 0.5.0 on; or else empty
    * @param streamMicros by how much
-   * @param otherPartition the part of {@code late} that is another partition's lag
+   * @param otherPartition the lag of another partition than the entity's. It marks an answer, but
+   *     is no part of its lag.
    */
   public record Lag(
       String table,
       long micros,
       boolean clocksLeapt,
-      long late,
+      long missedLoad,
       String stream,
       long streamMicros,
       long otherPartition) {
@@ -49,12 +49,17 @@ public final class Feeds {
     private static final int HAS_STREAM = 2;
     private static final int HAS_OTHER_PARTITION = 4;
 
-    private Lag(String table, long micros, boolean clocksLeapt, long late) {
-      this(table, micros, clocksLeapt, late, "", 0, 0);
+    private Lag(String table, long micros, boolean clocksLeapt, long missedLoad) {
+      this(table, micros, clocksLeapt, missedLoad, "", 0, 0);
     }
 
     private static Lag ofOtherPartition(long lag) {
-      return new Lag("", 0, false, lag, "", 0, lag);
+      return new Lag("", 0, false, 0, "", 0, lag);
+    }
+
+    /** The lag that marks an answer but refuses none. */
+    public long late() {
+      return Math.max(missedLoad, otherPartition);
     }
 
     public String describe() {
@@ -69,7 +74,7 @@ public final class Feeds {
     /** That of the feeds of both. */
     public Lag worse(Lag other) {
       if (other.micros <= micros
-          && other.late <= late
+          && other.missedLoad <= missedLoad
           && other.streamMicros <= streamMicros
           && other.otherPartition <= otherPartition) {
         return this;
@@ -80,7 +85,7 @@ public final class Feeds {
           worst.table,
           worst.micros,
           worst.clocksLeapt,
-          Math.max(late, other.late),
+          Math.max(missedLoad, other.missedLoad),
           slowest.stream,
           slowest.streamMicros,
           Math.max(otherPartition, other.otherPartition));
@@ -89,7 +94,14 @@ public final class Feeds {
     /** How far the same feeds are behind an earlier event time. */
     public Lag less(long ago) {
       long rest = micros == Long.MAX_VALUE ? micros : Math.max(0, micros - ago);
-      return new Lag(table, rest, clocksLeapt, Math.max(0, late - ago));
+      return new Lag(
+          table,
+          rest,
+          clocksLeapt,
+          Math.max(0, missedLoad - ago),
+          "",
+          0,
+          Math.max(0, otherPartition - ago));
     }
 
     /**
@@ -97,7 +109,7 @@ public final class Feeds {
      * has yet to deliver may be late rows, corrections and deletions of any time.
      */
     public Lag ago(long ago) {
-      return new Lag(stream, streamMicros, false, otherPartition).worse(less(ago));
+      return new Lag(stream, streamMicros, false, 0, "", 0, otherPartition).worse(less(ago));
     }
 
     public void writeTo(Bytes.Writer out) {
@@ -105,7 +117,7 @@ public final class Feeds {
           (clocksLeapt ? CLOCKS_LEAPT : 0)
               | (streamMicros > 0 ? HAS_STREAM : 0)
               | (otherPartition > 0 ? HAS_OTHER_PARTITION : 0);
-      out.string(table).varint(micros).int8(flags).varint(late);
+      out.string(table).varint(micros).int8(flags).varint(missedLoad);
       if (otherPartition > 0) {
         out.varint(otherPartition);
       }
@@ -118,12 +130,13 @@ public final class Feeds {
       String table = in.string();
       long micros = in.varint();
       int flags = in.int8();
-      long late = in.varint();
+      long missedLoad = in.varint();
       boolean clocksLeapt = (flags & CLOCKS_LEAPT) != 0;
       long otherPartition = (flags & HAS_OTHER_PARTITION) == 0 ? 0 : in.varint();
       return (flags & HAS_STREAM) == 0
-          ? new Lag(table, micros, clocksLeapt, late, "", 0, otherPartition)
-          : new Lag(table, micros, clocksLeapt, late, in.string(), in.varint(), otherPartition);
+          ? new Lag(table, micros, clocksLeapt, missedLoad, "", 0, otherPartition)
+          : new Lag(
+              table, micros, clocksLeapt, missedLoad, in.string(), in.varint(), otherPartition);
     }
   }
 

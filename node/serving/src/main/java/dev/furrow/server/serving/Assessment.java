@@ -187,8 +187,9 @@ public record Assessment(
     Double score = model.scorer() == null ? null : finite(model.scorer().score(values));
     List<ReasonCode> reasons = request.reasons() == 0 ? null : reasons(evaluator, values, score);
     // Again, so that a pause during the evaluation counts as lag.
-    long lag = Math.max(requireWithinLag(), feeds.late());
-    boolean degraded = lag > CatalogFreshness.STRICT_LAG || values.isDegraded();
+    long lag = Math.max(requireWithinLag(), feeds.missedLoad());
+    boolean degraded =
+        Math.max(lag, feeds.late()) > CatalogFreshness.STRICT_LAG || values.isDegraded();
     Decision.Outcome outcome =
         request.isReplay()
             ? Decision.Outcome.REPLAYED

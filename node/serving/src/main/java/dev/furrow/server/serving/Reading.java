@@ -286,7 +286,7 @@ public final class Reading implements RouteGroup {
     if (read.refusesLag() && lag > CatalogFreshness.STRICT_LAG) {
       throw stale(timeline, feeds, read.store(), asOf);
     }
-    return Math.max(0, Math.max(lag, feeds.late()) - Math.max(0, asOf - eventTime));
+    return Math.max(0, Math.max(lag, feeds.missedLoad()) - Math.max(0, asOf - eventTime));
   }
 
   static FurrowException stale(Timeline timeline, Feeds.Lag feeds, ShardStore store, long asOf) {
@@ -352,13 +352,14 @@ public final class Reading implements RouteGroup {
         .record(query.entity(), others)
         .thenApply(
             _ -> {
+              long late = feeds == null ? 0 : feeds.less(Math.max(0, asOf - eventTime)).late();
               Long lag = feeds == null ? null : lag(read, feeds, eventTime, asOf);
               return Json.bytes(
                   new Answer(
                       eventTime,
                       asOf,
                       lag == null ? null : lag / Times.MILLISECOND,
-                      lag != null && lag > CatalogFreshness.STRICT_LAG,
+                      lag != null && Math.max(lag, late) > CatalogFreshness.STRICT_LAG,
                       found));
             });
   }

@@ -257,6 +257,14 @@ class KafkaStreamingTest {
                 () -> {
                   topic.heartbeat(own, Times.wallClock(), "any");
                   assertThat(accounts.score("strict", IN_PARTITION_0).degraded()).isTrue();
+                  assertThat(accounts.score("strict", IN_PARTITION_0).lagMs())
+                      .isLessThanOrEqualTo(5_000);
+                  List<String> total = List.of(accounts.name + "_totals@v1:total");
+                  JsonNode read =
+                      accounts.client.post(
+                          "/v1/read", Map.of("entity", IN_PARTITION_0, "features", total));
+                  assertThat(read.has("degraded")).isTrue();
+                  assertThat(read.required("lag_ms").asLong()).isLessThanOrEqualTo(5_000);
                 });
       }
     }
@@ -280,6 +288,14 @@ class KafkaStreamingTest {
                         FurrowException.class,
                         e -> assertThat(e.code()).isEqualTo(ErrorCode.STALE));
                 assertThat(accounts.score("strict", IN_PARTITION_0).degraded()).isTrue();
+                assertThat(accounts.score("strict", IN_PARTITION_0).lagMs())
+                    .isLessThanOrEqualTo(5_000);
+                List<String> total = List.of(accounts.name + "_totals@v1:total");
+                JsonNode read =
+                    accounts.client.post(
+                        "/v1/read", Map.of("entity", IN_PARTITION_0, "features", total));
+                assertThat(read.has("degraded")).isTrue();
+                assertThat(read.required("lag_ms").asLong()).isLessThanOrEqualTo(5_000);
               });
       assertThat(accounts.table().at("/kafka/problems")).isEmpty();
 
