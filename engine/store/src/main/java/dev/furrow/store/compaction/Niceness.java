@@ -32,7 +32,13 @@ public final class Niceness {
       Linker linker = Linker.nativeLinker();
       try {
         // Not from this thread's own value, which may be that of another that yields.
-        int ofMainThread = (int) linker.downcallHandle(linker.defaultLookup().findOrThrow("getpriority"), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT)).invoke(PRIO_PROCESS, (int) ProcessHandle.current().pid());
+        int ofMainThread =
+            (int)
+                linker
+                    .downcallHandle(
+                        linker.defaultLookup().findOrThrow("getpriority"),
+                        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT))
+                    .invoke(PRIO_PROCESS, (int) ProcessHandle.current().pid());
         linker
             .downcallHandle(
                 linker.defaultLookup().findOrThrow("setpriority"),

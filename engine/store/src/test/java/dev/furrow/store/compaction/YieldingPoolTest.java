@@ -68,7 +68,8 @@ class YieldingPoolTest {
   }
 
   private static int yielding(Callable<Integer> job) throws Exception {
-    try (ExecutorService thread = Executors.newSingleThreadExecutor(Niceness.yieldingThreads("test"))) {
+    try (ExecutorService thread =
+        Executors.newSingleThreadExecutor(Niceness.yieldingThreads("test"))) {
       return thread.submit(job).get();
     }
   }

@@ -72,6 +72,8 @@ public final class DailyUpkeep implements AutoCloseable {
   private final long dayStart;
   private final ExecutorService pool;
   private final Executor threads;
+  private final ExecutorService checkingPool;
+  private final Executor checking;
   private final SharedJobs<ShardStore, Turn> renewals;
   private final Map<ShardStore, Turn> turns = Collections.synchronizedMap(new WeakHashMap<>());
   private final Periodic schedule;
@@ -95,6 +97,8 @@ public final class DailyUpkeep implements AutoCloseable {
     int atOnce = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
     pool = YieldingPool.of("upkeep", atOnce);
     threads = upkeep.counting(pool);
+    checkingPool = YieldingPool.of("upkeep-check", atOnce);
+    checking = upkeep.counting(checkingPool);
     renewals = new SharedJobs<>(threads);
     FunctionCounter.builder("furrow.summary.scans", this, _ -> Evaluator.summarisedScans())
         .register(metrics);
@@ -108,8 +112,9 @@ public final class DailyUpkeep implements AutoCloseable {
     schedule = new Periodic("daily-upkeep", PAUSE, () -> tendAll(Urgency.WHEN_RESTED));
   }
 
-  Executor threads() {
-    return threads;
+  /** For checks, which take no turn, and so need not queue behind a round. */
+  Executor checking() {
+    return checking;
   }
 
   /** The last time, up to another, at which a day's work came due. */
@@ -130,8 +135,23 @@ public final class DailyUpkeep implements AutoCloseable {
   public CompletableFuture<Void> tend(int shard, ShardStore store, Urgency urgency) {
     Rounds rounds = Rounds.of(shard);
     if (urgency == Urgency.NOW) {
-      return renewals
-          .run(store, () -> turnOf(store).take(turn -> renewNow(store, rounds, turn)))
+      // Else each copy in turn would hold a thread while its flush waits behind all the others'.
+      return store
+          .flush()
+          .orTimeout(FLUSH_WAIT.toSeconds(), TimeUnit.SECONDS)
+          .thenCompose(
+              _ ->
+                  renewals.run(
+                      store,
+                      () ->
+                          turnOf(store)
+                              .take(
+                                  turn ->
+                                      renewAfter(
+                                          CompletableFuture.completedFuture(true),
+                                          store,
+                                          rounds,
+                                          turn))))
           .thenAccept(_ -> {});
     }
     long due = rounds.lastDue(store.readableAt());
@@ -155,7 +175,7 @@ public final class DailyUpkeep implements AutoCloseable {
                     store,
                     turn -> {
                       if (isLacking.getAsBoolean()) {
-                        renewNow(store, rounds, turn);
+                        renewAfter(store.flush(), store, rounds, turn);
                       }
                     })
                 : CompletableFuture.completedFuture(null));
@@ -182,9 +202,9 @@ public final class DailyUpkeep implements AutoCloseable {
         });
   }
 
-  private void renewNow(ShardStore store, Rounds rounds, Turn turn) {
+  private void renewAfter(CompletableFuture<?> flush, ShardStore store, Rounds rounds, Turn turn) {
     renew(
-        store.flush(),
+        flush,
         turn,
         () -> {
           long closedAt = closeRuns(store);
@@ -268,5 +288,6 @@ public final class DailyUpkeep implements AutoCloseable {
   public void close() {
     schedule.close();
     pool.shutdown();
+    checkingPool.shutdown();
   }
 }

@@ -73,7 +73,7 @@ public final class Nightly implements RouteGroup, AutoCloseable {
     this.workers = workers;
     this.checkpoints = checkpoints;
     this.daily = daily;
-    verifications = new SharedJobs<>(daily.threads());
+    verifications = new SharedJobs<>(daily.checking());
     onShard =
         calls.async(
             "nightly",
