@@ -19,7 +19,7 @@ unanswered with `--erasures --seed 12010 --faults 5 --nodes 3 --ease 3 --ballast
 |---|---|---|
 | Before | 51 | Failed: 20 calls unanswered, the first of them sent at the second fault, and the scrub |
 | Without the fourth fix | 51 | Failed: 8 calls. Stopped at the eighth fault. |
-| With all | 51 | Failed: calls took at most 34 s until the sixth fault, and later ones went unanswered |
+| With all | 51 | Failed: 7 calls, and the scrub. Those before the sixth fault took at most 34 s. |
 | With all | 12010 | Failed: 4 calls |
 
 **Left.** A client waits 60 s and then asks another node, which starts over, so a run that takes longer is never answered. Under seed 12010 the
