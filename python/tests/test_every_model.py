@@ -30,7 +30,7 @@ from sklearn.ensemble import (
 )
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LinearRegression, LogisticRegression, SGDClassifier
-from sklearn.pipeline import make_pipeline
+from sklearn.pipeline import make_pipeline, make_union
 from sklearn.preprocessing import (
     Binarizer,
     KBinsDiscretizer,
@@ -237,3 +237,35 @@ def test_arithmetic_whose_last_bit_may_take_another_branch_is_refused(
 
     with pytest.raises(ValueError, match=f"a {type(step).__name__} would be served with other scores"):
         client.register("inexact", model, team="risk", features=FEATURES, sample=values)
+
+
+def binned(other: Any) -> Any:
+    return make_column_transformer((KBinsDiscretizer(4), [0]), (other, [1, 2, 3]), sparse_threshold=0)
+
+
+IN_DOUBLES: dict[str, Callable[[], Any]] = {
+    "squares": lambda: filled(PolynomialFeatures(2), histogram()),
+    "components beside bins": lambda: filled(binned(PCA(2)), xgboost()),
+    "union": lambda: filled(make_union(Binarizer(threshold=0.3), PCA(2)), LogisticRegression()),
+    "columns of columns": lambda: filled(binned(StandardScaler()), binned(MinMaxScaler()), lightgbm()),
+    "noise that a forest ignores": lambda: encoded(OneHotEncoder(), make_pipeline(PCA(), forest())),
+}
+
+
+@pytest.mark.parametrize("kind", IN_DOUBLES)
+def test_exact_arithmetic_in_doubles_is_taken(client: furrow.Client, rows: pd.DataFrame, kind: str) -> None:
+    """The cluster registers only what gives the library's score for each row of the sample."""
+    values = rows[list(FEATURES)][:TRAINED].astype(float).fillna(5)
+    with warnings.catch_warnings(action="ignore"):
+        model = IN_DOUBLES[kind]().fit(values, rows["bad"][:TRAINED])
+
+        assert client.register(next(_names), model, team="risk", features=FEATURES, sample=values) == 1
+
+
+def test_a_component_without_variance_is_refused_before_boosting(client: furrow.Client) -> None:
+    values = pd.DataFrame(np.random.default_rng(0).random((50, 4)), columns=list(FEATURES))
+    values["home"] = 1 - values["grade"]
+    model = make_pipeline(PCA(), xgboost()).fit(values, values["used"] > 0.5)
+
+    with pytest.raises(ValueError, match="n_components=3"):
+        client.register("noisy", model, team="risk", features=FEATURES, sample=values)

@@ -20,11 +20,13 @@ from furrow._parts import (
     has_boosting,
     has_fine_categories,
     libraries,
+    multiply_in_doubles,
     parse_columns,
     parts,
     require_dense,
     require_doubles,
     require_faithful,
+    require_variance,
 )
 from furrow._precision import (
     compare_in_doubles,
@@ -153,6 +155,8 @@ def _graph(model: Any, width: int, margins: bool = False) -> Any:
             )
         require_doubles(model)
         require_followed(before)
+        # These trees take values within 1e-7 for equal, so noise matters only once it is magnified.
+        require_variance(before if not before or getattr(before[-1], "whiten", True) else before[:-1])
         # As scikit-learn does, transform in doubles and only then round for the last step.
         graph = _convert(
             make_pipeline(*before, CastTransformer(dtype=np.float32), last), width, np.float64, margins
@@ -171,7 +175,12 @@ def _before_exact_comparison(steps: list[Any]) -> list[Any]:
         if cuts_into_bins(step)
         or any(hasattr(part, "_predictors") or "lightgbm" in libraries(part) for part in parts(step))
     ]
-    return steps[: max(ends, default=0)]
+    if not ends:
+        return []
+    *earlier, last = steps[: max(ends)]
+    # What a ColumnTransformer or a FeatureUnion computes beside bins never reaches them.
+    branches = getattr(last, "transformers_", getattr(last, "transformer_list", ()))
+    return earlier + ([_before_exact_comparison(_steps(branch[1])) for branch in branches] or [last])
 
 
 def _is_sigmoid(estimator: Any) -> bool:
@@ -208,6 +217,7 @@ def _around_boosting(model: Any, width: int) -> Any:
         return graph
     require_doubles(before)
     require_followed(before)
+    require_variance(before)
     require_dense(before, last)
     transformers = _convert(make_pipeline(*before, CastTransformer(dtype=np.float64)), width, np.float64)
     refuse_fractions(transformers)
@@ -233,10 +243,14 @@ def _convert(model: Any, width: int, row_type: type, margins: bool = False) -> A
     from skl2onnx.common.data_types import DoubleTensorType, FloatTensorType
     from sklearn.compose import ColumnTransformer
     from sklearn.impute import SimpleImputer
-    from sklearn.preprocessing import TargetEncoder
+    from sklearn.preprocessing import PolynomialFeatures, TargetEncoder
 
     doubles = row_type is np.float64
-    for_doubles = scalers() | {TargetEncoder: encode_targets} if doubles else {}
+    for_doubles = (
+        scalers() | {TargetEncoder: encode_targets, PolynomialFeatures: multiply_in_doubles}
+        if doubles
+        else {}
+    )
     # skl2onnx would wrap any classifier's scores in maps, bar a LinearSVC's, which lacks the option.
     has_maps = type(_steps(model)[-1]).__name__ != "LinearSVC" if margins else hasattr(model, "predict_proba")
     options = {"zipmap": False} if has_maps else {}

@@ -6,6 +6,8 @@ from typing import Any
 
 import numpy as np
 
+_ROUNDING = 1e-14
+
 
 def parts(model: Any) -> Iterator[Any]:
     """The model, and each fitted estimator inside it."""
@@ -22,6 +24,29 @@ def convert_as_usual(scope: Any, operator: Any, container: Any) -> None:
     from skl2onnx.common._registration import get_converter
 
     get_converter(operator.type)(scope, operator, container)
+
+
+def multiply_in_doubles(scope: Any, operator: Any, container: Any) -> None:
+    """skl2onnx makes the column of ones of PolynomialFeatures in 32 bits, whatever the others are."""
+    from onnx import numpy_helper
+
+    first = len(container.nodes)
+    convert_as_usual(scope, operator, container)
+    for node in container.nodes[first:]:
+        if node.op_type == "ConstantOfShape":
+            node.attribute[0].t.CopyFrom(numpy_helper.from_array(np.ones(1)))
+
+
+def require_variance(transformers: list[Any]) -> None:
+    """A component without variance is all rounding error, which trees split on and ONNX does not repeat."""
+    for part in parts(transformers):
+        if (variances := getattr(part, "explained_variance_", None)) is not None:
+            size = variances.max() + np.sum(np.square(getattr(part, "mean_", 0)))
+            if (real := int(np.sum(variances > _ROUNDING * size))) < len(variances):
+                raise ValueError(
+                    f"with trees, a {type(part).__name__} whose last components are only rounding error"
+                    f" would be served with other scores; give it n_components={real}, or scale its input"
+                )
 
 
 def cuts_into_bins(model: Any) -> bool:
@@ -90,7 +115,7 @@ def parse_columns(scope: Any, model: Any, inputs: list[Any], custom_parsers: Any
     """skl2onnx needs a ColumnTransformer's width before it has worked out what earlier steps give."""
     from skl2onnx._parse import sklearn_parsers_map
 
-    if len(inputs) == 1 and not inputs[0].type.shape:
+    if len(inputs) == 1 and not any(inputs[0].type.shape or ()):
         inputs[0].type.shape = [None, model.n_features_in_]
     return sklearn_parsers_map[type(model)](scope, model, inputs, custom_parsers=custom_parsers)
 
