@@ -2,6 +2,7 @@ package dev.furrow.files;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.rows.FlatColumns;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -69,13 +70,19 @@ record CsvLayout(char separator, boolean padded, long headerLine, List<String> h
     }
   }
 
-  /** Whether an object in a column's first rows has a member of that name. */
+  /** Whether any object in a column has a member of that name. Deletions alone may have it. */
   boolean hasMember(InputFile file, CsvOptions options, int column, String member) {
+    Pattern printed = FlatColumns.printedMember(member);
     try (CsvRecords records = rows(file, options)) {
-      return firstRecords(records, SAMPLE_RECORDS).stream()
-          .filter(record -> record.getFieldCount() == header.size())
-          .map(record -> record.getField(column))
-          .anyMatch(Pattern.compile("\\b" + member + "['\"]?\\s*[:=]").asPredicate());
+      for (CsvRecord record; (record = records.next()) != null; ) {
+        if (column < record.getFieldCount() && printed.matcher(record.getField(column)).find()) {
+          return true;
+        }
+      }
+      return false;
+    } catch (FurrowException e) {
+      // Reading the rows stops at the same damage, and names its line.
+      return false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

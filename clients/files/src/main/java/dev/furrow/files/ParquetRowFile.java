@@ -3,6 +3,7 @@ package dev.furrow.files;
 import static java.util.stream.Collectors.joining;
 
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.rows.FlatColumns;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
 import java.sql.SQLException;
@@ -36,8 +37,7 @@ final class ParquetRowFile extends RowFile {
           Binding.of(
               source.names(),
               _ -> true,
-              (column, member) ->
-                  Pattern.compile("\\b" + member + "\\b").matcher(header.get(column).type()).find(),
+              (column, member) -> hasMember(relation, header.get(column), member),
               file,
               reader);
       useFoldersWhereAbsent(binding.names(), binding::hasColumn);
@@ -60,6 +60,18 @@ final class ParquetRowFile extends RowFile {
       duck.close();
       throw e;
     }
+  }
+
+  /** A struct's type names its members. Those of a map or a text show only in the values. */
+  private boolean hasMember(String relation, Duck.Column column, String member) {
+    String rowsWithIt =
+        "%s WHERE regexp_matches(%s::VARCHAR, %s)"
+            .formatted(
+                relation,
+                Duck.identifier(column.name()),
+                Duck.literal(FlatColumns.printedMember(member)));
+    return Pattern.compile("\\b" + member + "\\b").matcher(column.type()).find()
+        || duck.count(rowsWithIt) > 0;
   }
 
   @Override

@@ -92,6 +92,28 @@ class PathsTest {
         .hasMessageContaining("paid.__deleted may mark deletions");
   }
 
+  @Test
+  void anOperationThatDeletesNeedsItsFlag() throws IOException {
+    assertThatThrownBy(() -> isDeletion("__op", "d")).hasMessageContaining("`__op` says");
+    assertThatThrownBy(() -> isDeletion("__op,__deleted", "d,false"))
+        .hasMessageContaining("`__op` says");
+    assertThat(isDeletion("__op,__deleted", "d,true")).isTrue();
+    assertThat(isDeletion("__op,_deleted", "d,true")).isTrue();
+    assertThat(isDeletion("__op", "c")).isFalse();
+  }
+
+  @Test
+  void aFlagInsideAnObjectIsFoundInTheLastRow() throws IOException {
+    String row = "7,1," + AT + ",{'%s': true}\n";
+    String clean =
+        "after.borrower_id,after.event_id,after.event_time,after\n"
+            + row.formatted("is_deleted").repeat(20_000);
+
+    assertThat(isDeletionIn("rows.csv", clean)).isFalse();
+    assertThatThrownBy(() -> isDeletionIn("rows.csv", clean + row.formatted("__deleted")))
+        .hasMessageContaining("after may mark deletions");
+  }
+
   @ParameterizedTest
   @CsvSource({"__deleted,true,false", "__deleted,false,true", "_deleted,true,false"})
   void twoFlagsThatDisagreeAreRefused(String flag, boolean inner, boolean outer)

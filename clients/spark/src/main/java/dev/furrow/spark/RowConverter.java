@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructType;
 
 /** Reads Spark's rows by the same rules as files and JSON. Undeclared columns are ignored. */
@@ -46,8 +47,12 @@ final class RowConverter {
             .requireUnambiguous(
                 names,
                 isGiven,
-                (column, member) ->
-                    hasMember(frame.fields()[indexOf(column, names)].dataType(), member));
+                (column, member) -> {
+                  int index = indexOf(column, names);
+                  DataType type = frame.fields()[index].dataType();
+                  columns.add(new Column(index, refuserOf(member, column, index, type)));
+                  return hasMember(type, member);
+                });
     ignored = new ArrayList<>(names);
     for (Cell cell : reader.cells()) {
       int index = indexOf(flat.nameOf(cell.name()), names);
@@ -66,6 +71,22 @@ final class RowConverter {
             .filter(Objects::nonNull)
             .map(column -> indexOf(flat.nameOf(column), names))
             .toList();
+  }
+
+  /** The members of a map or a text show only in the rows. */
+  private static Consumer<InternalRow> refuserOf(
+      String member, String column, int index, DataType type) {
+    Predicate<String> isPrinted = FlatColumns.printedMember(member).asPredicate();
+    return row -> {
+      boolean hasIt =
+          type instanceof MapType map
+              ? Stream.of(row.getMap(index).keyArray().toObjectArray(map.keyType()))
+                  .anyMatch(key -> member.equals(key.toString()))
+              : type.typeName().equals("string") && isPrinted.test(row.getString(index));
+      if (hasIt) {
+        throw FlatColumns.unreadSign(column);
+      }
+    };
   }
 
   private static boolean hasMember(DataType type, String name) {

@@ -28,6 +28,8 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.catalyst.util.ArrayBasedMapData;
+import org.apache.spark.sql.catalyst.util.GenericArrayData;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.unsafe.types.UTF8String;
@@ -118,6 +120,32 @@ class SparkWriterTest {
 
     assertThatThrownBy(() -> new RowConverter(table, false, frame))
         .hasMessageContaining("payload may mark deletions");
+
+    UTF8String flag = UTF8String.fromString("__deleted");
+    GenericArrayData keys = new GenericArrayData(new Object[] {flag});
+    Map.of(
+            "string",
+            UTF8String.fromString("{'__deleted': true}"),
+            "map<string,string>",
+            new ArrayBasedMapData(keys, keys))
+        .forEach(
+            (type, payload) -> {
+              RowConverter rows =
+                  new RowConverter(
+                      table,
+                      false,
+                      StructType.fromDDL(
+                          "borrower long, `payload.debt` double, at timestamp, payload " + type));
+
+              assertThatThrownBy(
+                      () ->
+                          rows.convert(
+                              new GenericInternalRow(
+                                  new Object[] {
+                                    1L, 5.0, Times.parse("2026-03-02T10:00:00Z"), payload
+                                  })))
+                  .hasMessageContaining("payload may mark deletions");
+            });
   }
 
   @Test

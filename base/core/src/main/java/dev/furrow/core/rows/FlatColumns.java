@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -111,12 +112,21 @@ public final class FlatColumns {
             .filter(column -> isGivenUndeclared(column) && hasMember.test(column, sign.name())));
   }
 
+  /** Finds a member in an object that was saved as text, by JSON's rules, Python's or SQL's. */
+  public static Pattern printedMember(String name) {
+    return Pattern.compile("\\b" + name + "\\\\*['\"]?\\s*[:=]");
+  }
+
+  public static FurrowException unreadSign(String column) {
+    return FurrowException.badInput(DeletionSign.unread(column));
+  }
+
   private static void refuseAny(Stream<String> unreadSigns) {
     unreadSigns
         .findFirst()
         .ifPresent(
             column -> {
-              throw FurrowException.badInput(DeletionSign.unread(column));
+              throw unreadSign(column);
             });
   }
 

@@ -34,6 +34,9 @@ public final class RowReader {
   /** The column by which Debezium marks a row that its database has deleted. */
   public static final String DELETED_UPSTREAM = "__deleted";
 
+  /** Where Debezium can put the operation of a row that it has flattened. */
+  private static final String OPERATION_UPSTREAM = "__op";
+
   /** The column that says when an imported row became known. */
   public static final String AVAILABLE_AT = "available_at";
 
@@ -75,6 +78,7 @@ public final class RowReader {
   private final boolean mayHaveTooMuchText;
   private boolean deletedUpstream;
   private boolean hasUpstreamFlag;
+  private boolean operationDeletes;
   private boolean hasReadUpdate;
 
   /** What is wrong with the current row's time, unless it turns out to be a placeholder. */
@@ -193,6 +197,12 @@ public final class RowReader {
     add(DELETED, new Converter.Flag(this::setRetraction));
     if (schema.columns().noneMatch(DELETED_UPSTREAM::equals)) {
       add(DELETED_UPSTREAM, new Converter.Flag(this::setDeletedUpstream));
+    }
+    boolean declaresOperation =
+        schema.columns().anyMatch(OPERATION_UPSTREAM::equals)
+            || (schema.paths() != null && schema.paths().containsValue(OPERATION_UPSTREAM));
+    if (!declaresOperation) {
+      add(OPERATION_UPSTREAM, new Converter.Word(op -> operationDeletes = op.equals("d")));
     }
   }
 
@@ -363,6 +373,7 @@ public final class RowReader {
     row.clear().time(isTimed ? Times.NEVER : 0);
     deletedUpstream = false;
     hasUpstreamFlag = false;
+    operationDeletes = false;
     hasOwnFlag = false;
     mayBePlaceholder = false;
     unclearDeletion = null;
@@ -390,7 +401,7 @@ public final class RowReader {
 
   /** Whether either mark of a deletion has been read in the current row. */
   public boolean isDeletion() {
-    return deletedUpstream || row.retraction || unclearDeletion != null;
+    return deletedUpstream || row.retraction || operationDeletes || unclearDeletion != null;
   }
 
   /** Whether the marks read so far make the current row a retraction. */
@@ -405,6 +416,10 @@ public final class RowReader {
     }
     if (unclearDeletion != null) {
       throw FurrowException.badInput(unclearDeletion);
+    }
+    if (operationDeletes && !deletedUpstream && !row.retraction) {
+      throw FurrowException.badInput(
+          "`__op` says that this row is a deletion, but `__deleted` does not; have the connector rewrite deletions");
     }
     if (!lacksKey()) {
       key.finish();

@@ -73,12 +73,19 @@ public final class FeastPush implements RouteGroup {
                 name -> df.getOrDefault(name, List.of()).stream().anyMatch(JsonNode::isObject),
                 (name, member) ->
                     df.getOrDefault(name, List.of()).stream()
-                        .anyMatch(value -> value.findValue(member) != null));
+                        .anyMatch(value -> hasMember(value, member)));
     List<String> moved = flat.moved();
     Map<String, List<JsonNode>> columns = new LinkedHashMap<>(df);
     moved.forEach(name -> columns.remove(flat.nameOf(name)));
     moved.forEach(name -> columns.put(name, df.get(flat.nameOf(name))));
     return columns;
+  }
+
+  private static boolean hasMember(JsonNode value, String member) {
+    return value.isString()
+        ? value.asString().contains(member)
+            && FlatColumns.printedMember(member).matcher(value.asString()).find()
+        : value.findValue(member) != null;
   }
 
   /**

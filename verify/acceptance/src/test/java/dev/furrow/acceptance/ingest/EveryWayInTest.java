@@ -256,6 +256,22 @@ class EveryWayInTest {
   }
 
   @Test
+  void soIsOneInAnObjectThatWasSavedAsText() throws Exception {
+    String table = table(Rules.PLAIN, Way.PUSH);
+    for (Way way : List.of(Way.PUSH, Way.PARQUET)) {
+      SequencedMap<String, Object> row =
+          new LinkedHashMap<>(
+              Map.of("dealer", ++lastKey, "id", 1L, "at", AT, "deal.terms.loan", 5L));
+      row.put("deal", "{\"is_deleted\": true}");
+      send(way, table, new LinkedHashMap<>(row));
+      row.put("deal", "{\"__deleted\": true}");
+
+      assertThatThrownBy(() -> send(way, table, row), "%s", way)
+          .hasMessageContaining("deal may mark deletions");
+    }
+  }
+
+  @Test
   void noWayStoresADeletionAsARow() throws Exception {
     client.apply(
         Map.of(
