@@ -546,6 +546,8 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [1162](bugs/1162-load-ahead-of-its-stream-stays-marked.md) | The guide's cure left a missed change marked |
 | [1170](bugs/1170-one-lookup-of-texts-is-a-crowd.md) | One Feast lookup of texts got 429 on an idle cluster |
 | [1200](bugs/1200-refused-retry-denies-a-stored-write.md) | The refusal of a retry denied a write that was stored |
+| [1201](bugs/1201-nightly-starves-and-piles-up.md) | `nightly` starves and piles up on full cores |
+| [1202](bugs/1202-lag-past-the-tolerance.md) | A score's `lag_ms` was past its tolerance |
 | [1210](bugs/1210-return-before-the-upgrade-dated-back.md) | A row that returned before the upgrade went missing when dated back |
 | [1211](bugs/1211-dated-back-before-the-upgrade.md) | A row that was dated back under 0.4.0 keeps its old value |
 | [1212](bugs/1212-last-bits-before-thresholds.md) | A model was accepted, and served with other scores |
@@ -591,6 +593,10 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [1334](bugs/1334-keyless-deletion-marks-the-table.md) | Deleting a keyless row without a time marked the whole table |
 | [1335](bugs/1335-first-post-cannot-be-unlinked.md) | A row posted before its shard's first record could not be unlinked |
 | [1336](bugs/1336-metadata-passed-for-a-slip.md) | A tool's own field passed for a slip in a name |
+| [1340](bugs/1340-component-of-rounding-error.md) | XGBoost split on rounding error, and was served with other scores |
+| [1341](bugs/1341-exact-pipelines-refused.md) | Pipelines that convert exactly were refused |
+| [1342](bugs/1342-flag-in-a-text-or-map.md) | A deletion was stored as a row if its flag lay in a text or a map |
+| [1343](bugs/1343-operation-without-a-flag.md) | A row whose `__op` was `d` was stored |
 | [1350](bugs/1350-purged-misses-a-key-with-a-percent-sign.md) | An erasure showed `purged` while a reject had a key with `%40` |
 | [1351](bugs/1351-old-evidence-stays-in-the-registry.md) | A key in 0.4.0's gate evidence stays in the registry's files after `purged` |
 | [1352](bugs/1352-resent-row-dated-ahead-outlives-its-erasure.md) | An erased row that is dated ahead comes back if it is sent again after a recovery |

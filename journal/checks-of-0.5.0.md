@@ -30,7 +30,7 @@ Its checker was wrong in three places, by this release's rules. A second reader 
 | Two fuzzers of values, 7710 to 7721 and 7730 | Passed |
 
 A third tester (a model) recorded 1.53 M calls to `52812c8f`, mostly with two clusters on eight cores. No row was lost and no value wrong. It judged about 70 promises, and not zones, overload, a recovery from one disk, upgrades, S3, change feeds or sign-on.
-It caught 33 planted lies. Its checker is looser in one place: under `keyed_by_entity` it judges a partition's own lag by missing records, since `lag_ms` includes the others'.
+It caught 33 planted lies. A second reader found its checker looser on lag under `keyed_by_entity`, where `lag_ms` then included other partitions'. It also adds two kinds of fault, and two writers to one workload.
 
 | Seed | Verdict |
 |---|---|
@@ -40,6 +40,7 @@ It caught 33 planted lies. Its checker is looser in one place: under `keyed_by_e
 | `furrow faults local --archive --seed 51 --faults 9` | Failed: `nightly` and the last scrub timed out |
 | `--erasures --seed 12010`, five faults at a light load | Failed: `nightly` timed out |
 | `--governance --seed 12011`, likewise | Passed |
+| Seeds 51 and 12010 again, [four runs](bugs/1201-nightly-starves-and-piles-up.md) on later builds | All failed in the same way |
 
 On a machine overloaded over fivefold, `e3ed8ea3` failed `ShortMixTest` and `RollingUpgradeTest` for pauses and refusals, and the latter also for a `nightly` that took minutes.
 It failed `WideWorkloadTest` because `GapCheck` held a gap's first close against its second opening. That record passed once the check was corrected.
