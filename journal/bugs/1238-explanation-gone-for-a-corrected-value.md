@@ -11,3 +11,5 @@
 **Left.** That holds for all the features in that column, even those of other tables.
 
 **Test.** `RetentionTest.nothingComesBack`.
+
+**The first fix** took a part without keys for gone, but keys stay on the node that gathered them. A model of several entities then got 410, which `SeveralEntitiesTest` caught. It now goes by the values.

@@ -295,7 +295,7 @@ public final class Explainer {
   }
 
   private static boolean areGone(Plan plan, Others others) {
-    return plan.hasParts() && others.keys().isEmpty();
+    return plan.hasParts() && others.values().parts().isEmpty();
   }
 
   private static Others requireFound(Plan plan, Others others) {
