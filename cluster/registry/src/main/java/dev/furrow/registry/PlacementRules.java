@@ -236,6 +236,11 @@ final class PlacementRules {
   }
 
   static Result assign(Deliberation deliberation, Command.AssignPartitions command) {
+    if (deliberation.since(Level.V0_5)
+        && deliberation.catalog.findPartitions(command.tableId()) instanceof Partitions before
+        && losesAReader(before, command.proven())) {
+      noteFailover(deliberation);
+    }
     return changeReaders(
         deliberation,
         command.tableId(),
@@ -243,6 +248,16 @@ final class PlacementRules {
             topic
                 .withReaders(command.owners(), command.trials(), command.proven())
                 .keeping(node -> deliberation.catalog.findNode(node) != null));
+  }
+
+  /** One that can't reach the brokers does not count, since the feed itself may have died. */
+  private static boolean losesAReader(Partitions before, Map<String, Long> processes) {
+    return before.owners().values().stream()
+        .filter(owner -> !before.cutOffAt().containsKey(owner))
+        .anyMatch(
+            owner ->
+                before.proven().get(owner) instanceof Long was
+                    && !was.equals(processes.get(owner)));
   }
 
   private static Result changeReaders(

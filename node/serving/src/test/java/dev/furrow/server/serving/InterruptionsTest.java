@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Restores;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.parse.DefinitionParser;
+import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.Level;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.registry.Command;
+import dev.furrow.registry.PlacementStep;
 import dev.furrow.registry.Proposal;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
@@ -75,6 +78,102 @@ class InterruptionsTest {
     recordAnOutageAt(Level.V0_4);
 
     assertThat(excusesAt(1_022, 999)).as("an outage before the upgrade was finished").isTrue();
+  }
+
+  @Test
+  void theLossOfAReaderThatLeadsNoShardExcusesALag() {
+    Registry registry = withATopicThatBReads();
+
+    submit(registry, 1_002, readBy(registry, "a", Map.of("a", 1L)));
+
+    assertThat(recordExcusesAt(registry, 1_010)).isTrue();
+  }
+
+  @Test
+  void soDoesItsRestart() {
+    Registry registry = withATopicThatBReads();
+
+    submit(registry, 1_002, readBy(registry, "b", Map.of("a", 1L, "b", 3L)));
+
+    assertThat(recordExcusesAt(registry, 1_010)).isTrue();
+  }
+
+  @Test
+  void aPartitionThatMovesForBalanceExcusesNothing() {
+    Registry registry = withATopicThatBReads();
+
+    submit(registry, 1_002, readBy(registry, "a", Map.of("a", 1L, "b", 2L)));
+
+    assertThat(recordExcusesAt(registry, 1_010)).isFalse();
+  }
+
+  @Test
+  void norDoesOneThatMovesSinceItsBrokersAreSilent() {
+    Registry registry = withATopicThatBReads();
+
+    submit(registry, 1_001, new Command.ReportReach(topicIn(registry), "b", false));
+    submit(registry, 1_002, readBy(registry, "a", Map.of("a", 1L)));
+
+    assertThat(recordExcusesAt(registry, 1_010)).isFalse();
+  }
+
+  @Test
+  @KnownBug(failsWith = "a minute without a majority")
+  void aShardThatLackedAMajorityExcusesALag() {
+    Registry registry = withATopicThatBReads();
+    List<String> members = List.of("a", "b");
+    submit(
+        registry,
+        1_000,
+        new Command.Place(List.of(new PlacementStep.NewEpoch(0, 0, "b", 2, members))));
+    submit(
+        registry,
+        1_002,
+        new Command.Place(List.of(new PlacementStep.NewEpoch(0, 1, "a", 1, members))));
+    for (int second = 1_003; second <= 1_060; second++) {
+      submit(registry, second, new Command.Tick(List.of()));
+    }
+    var reform = new PlacementStep.Reform(0, 2, "a", 1, List.of("a"), Map.of("a", 0L));
+    submit(registry, 1_060, new Command.Place(List.of(reform)));
+    assertThat(registry.catalog().placement(0).members()).containsExactly("a");
+
+    assertThat(recordExcusesAt(registry, 1_062)).as("a minute without a majority").isTrue();
+  }
+
+  /** For a feed that stopped at 1,000. */
+  private boolean recordExcusesAt(Registry registry, int now) {
+    outages.addAll(registry.catalog().cluster().outages());
+    return excusesAt(now, 1_000);
+  }
+
+  private static Registry withATopicThatBReads() {
+    Registry registry = new Registry();
+    List<NodeRecord> founders =
+        List.of(
+            new NodeRecord("a", "localhost", 1, "a", false),
+            new NodeRecord("b", "localhost", 3, "b", false));
+    submit(registry, 1_000, new Command.CreateCluster("test", 1, 2, founders, "0".repeat(64)));
+    String source =
+        """
+        sources:
+          - {name: taps, team: cards, entity: borrower, id: id, time: at, fields: {cents: long},
+             watermark: caught_up, kafka: {brokers: "localhost:9092", topic: taps}}
+        """;
+    submit(
+        registry,
+        1_000,
+        new Command.Apply(DefinitionParser.parse(List.of(new SourceFile("t.yaml", source))), null));
+    submit(registry, 1_000, new Command.ReportPartitions(topicIn(registry), 1));
+    submit(registry, 1_000, readBy(registry, "b", Map.of("a", 1L, "b", 2L)));
+    return registry;
+  }
+
+  private static int topicIn(Registry registry) {
+    return registry.catalog().table("taps").id();
+  }
+
+  private static Command readBy(Registry registry, String owner, Map<String, Long> proven) {
+    return new Command.AssignPartitions(topicIn(registry), Map.of(0, owner), Map.of(), proven);
   }
 
   /** A node of this release is down from 1,000 to 1,014, and then finishes any upgrade. */
@@ -183,7 +282,7 @@ class InterruptionsTest {
     outage(2_100, 2_110);
     assertThat(excusesAt(4_000, 999)).isTrue();
 
-    restores = restores.allConfirmed(5_000 * SECOND);
+    restores = restores.allConfirmed(5_000 * SECOND, /* withoutArchive= */ false);
     assertThat(excusesAt(5_290, 999)).isTrue();
     assertThat(excusesAt(5_001, 990)).as("stopped before the backup").isFalse();
     assertThat(excusesAt(5_310, 999)).as("never came back").isFalse();
