@@ -13,7 +13,7 @@
 **Outages.** Only the primary knew what was shipped, and only in memory, so a restart or failover in an outage could lose instants too. So did the leader's restart, which forgot the rulings before its snapshot.
 The leader now tells every node what the archive has, and a node that has not been told keeps everything.
 
-**What is left.** The log needs a bound: the writes of an endless outage fit no disk, and refusing them would stop scoring. At the brief's rate the heap's bound comes after an estimated ten minutes for each GB. A copy that was built from a peer's store has no earlier log, and leaves a hole if it is the primary at the end. Every later instant still has those rows, and reads them with `as_of`.
+**What is left.** The log needs a bound: the writes of an endless outage fit no disk, and refusing them would stop scoring. At the brief's rate the heap's bound comes after an estimated ten minutes for each GB. A copy that was built from a peer's store has no earlier log, and leaves a hole if it is the primary at the end. Every later instant still has those rows, and reads them with `as_of`. The refusal says so, and `RestoreSimulationTest.theInstantAfterSuchAHole…` compares each instant of a hole with the original's.
 So a fix is not impossible: a restore could cut a later store back. But a manifest has only its newest Kafka offsets, identities and watermarks, so [that was not built](012-two-disks-of-three.md#copies-that-were-ahead). `RestoreSimulationTest.anInstantOfAnOutage…` is expected to fail.
 
 **Not chosen.** Backing a restored cluster up by default. Every drill would then write into the original's archive, hold up its purges, and make its restore ask questions.

@@ -193,7 +193,10 @@ final class Lineage {
                 Times.format(time),
                 last == 0
                     ? "its first instant is " + next
-                    : "the nearest instants are " + Times.format(last) + " and " + next));
+                    : "give --at another. After an outage of the archive, the later one has every row, and reads earlier instants with `as_of`: the nearest instants are "
+                        + Times.format(last)
+                        + " and "
+                        + next));
   }
 
   private List<Point.Id> chapterThrough(Point.Id end) {

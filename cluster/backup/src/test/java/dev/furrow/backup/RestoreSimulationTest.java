@@ -144,6 +144,25 @@ class RestoreSimulationTest {
   }
 
   @Test
+  void theInstantAfterSuchAHoleHasEveryInstantOfItAndTheRefusalSaysSo() throws IOException {
+    found(1);
+    cluster.objects.away = true;
+    long began = cluster.time();
+    play(30);
+    long during = cluster.time();
+    cluster.write(1, LoadState.STREAMED);
+    cluster.trimLog(1);
+    cluster.forgetRulings();
+    cluster.objects.away = false;
+    settle();
+    String refusal = catchThrowable(() -> prepare(during)).getMessage();
+    long next = Times.parse(refusal.substring(refusal.lastIndexOf(' ') + 1));
+
+    assertSeeds(prepare(next), cluster.catalogs.subMap(began, next).keySet());
+    assertThat(refusal).contains("--at", "`as_of`");
+  }
+
+  @Test
   @KnownBug(failsWith = "an instant of the outage")
   void anInstantOfAnOutageIsRestoredThoughAPrimaryLacksItsLog() throws IOException {
     found(1);
@@ -833,6 +852,10 @@ class RestoreSimulationTest {
 
   /** Builds every shard, compares it with the original, and ends the restore. */
   private void assertSeeds(Path identity) throws IOException {
+    assertSeeds(identity, List.of());
+  }
+
+  private void assertSeeds(Path identity, Iterable<Long> earlierInstants) throws IOException {
     Backup backup = RestorePoint.read(identity).backup();
     long time = backup.time();
     Catalog catalog = catalogIn(identity);
@@ -848,6 +871,9 @@ class RestoreSimulationTest {
               store,
               (position, at, payload) -> store.apply(position, at, ShardWrite.decode(payload)));
           assertThat(store.digest(time)).isEqualTo(cluster.store(shard).digest(time));
+          for (long earlier : earlierInstants) {
+            assertThat(store.digest(earlier)).isEqualTo(cluster.store(shard).digest(earlier));
+          }
         }
       }
     }
