@@ -24,9 +24,17 @@ public record Restores(
    * One restore from a backup.
    *
    * @param confirmedAt {@link Times#NEVER} until then
+   * @param awaitsArchive it was confirmed without the archive, which has not been read for it since
    */
   public record Restore(
-      @Micros long backupAsOf, @Micros long restoredAt, @Micros long confirmedAt) {
+      @Micros long backupAsOf,
+      @Micros long restoredAt,
+      @Micros long confirmedAt,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsArchive) {
+    public Restore(long backupAsOf, long restoredAt, long confirmedAt) {
+      this(backupAsOf, restoredAt, confirmedAt, false);
+    }
+
     /** What may be lost, and the way on. */
     public String describe() {
       return "the cluster was restored at %s from a backup or disk as of %s, and lacks any later loads, patches, reverts, definitions, gate results, erasures, changes of `readers`, rollbacks and revocations (repeat them or give them up, and run `furrow confirm-restore --reason TEXT`)"
@@ -84,14 +92,27 @@ public record Restores(
     return doubts(Times.BEGINNING);
   }
 
-  public Restores allConfirmed(long time) {
+  public Restores allConfirmed(long time, boolean withoutArchive) {
     return new Restores(
         all.stream()
             .map(
                 one ->
-                    new Restore(
-                        one.backupAsOf(), one.restoredAt(), Math.min(one.confirmedAt(), time)))
+                    one.confirmedAt() <= time
+                        ? one
+                        : new Restore(one.backupAsOf(), one.restoredAt(), time, withoutArchive))
             .toList(),
         null);
+  }
+
+  public boolean awaitArchive() {
+    return all.stream().anyMatch(Restore::awaitsArchive);
+  }
+
+  public Restores withArchiveRead() {
+    return new Restores(
+        all.stream()
+            .map(one -> new Restore(one.backupAsOf(), one.restoredAt(), one.confirmedAt()))
+            .toList(),
+        spared);
   }
 }

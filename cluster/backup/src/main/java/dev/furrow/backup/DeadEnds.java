@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  */
 record DeadEnds(List<Catalog> catalogs, boolean areWhole) {
   /**
-   * Those of a cluster's recoveries that had not been confirmed by a time.
+   * Those of a cluster's recoveries that had not been confirmed by a time, or only without the
+   * archive.
    *
    * @param known some of that cluster's catalogs
    */
@@ -48,7 +49,7 @@ record DeadEnds(List<Catalog> catalogs, boolean areWhole) {
             // Before level 5, a recovery took no confirmation.
             catalog.cluster().lost().stream().map(TimeRange::to).filter(at -> at > time),
             catalog.restores().all().stream()
-                .filter(one -> one.confirmedAt() > time)
+                .filter(one -> one.confirmedAt() > time || one.awaitsArchive())
                 .map(Restores.Restore::restoredAt))
         .filter(at -> at > begun)
         .toList();

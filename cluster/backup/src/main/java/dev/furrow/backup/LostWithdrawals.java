@@ -5,6 +5,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import dev.furrow.registry.Command;
 import dev.furrow.registry.LastingChanges;
 import java.util.List;
 
@@ -27,9 +28,19 @@ public final class LostWithdrawals {
     return find(recovered, store, /* mustBeWhole= */ false);
   }
 
-  /** Whether a recovery awaits its confirmation, which needs the archive. */
+  /** Whether a recovery awaits its confirmation, or got that without the archive. */
   public static boolean mayBeOwed(Catalog catalog) {
     return !DeadEnds.recoveriesOpenAfter(SO_FAR, catalog).isEmpty();
+  }
+
+  /** Whether they may be owed although no confirmation is to come. */
+  public static boolean areOverdue(Catalog catalog) {
+    return !catalog.restores().awaitConfirmation() && mayBeOwed(catalog);
+  }
+
+  public static Command.WithdrawAgain overdue(Catalog catalog, ObjectStore store) {
+    return new Command.WithdrawAgain(
+        asFarAsRecorded(catalog, store), catalog.readers(), catalog.signOn());
   }
 
   private static List<Change> find(Catalog recovered, ObjectStore store, boolean mustBeWhole) {

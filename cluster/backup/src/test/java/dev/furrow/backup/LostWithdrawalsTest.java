@@ -166,6 +166,43 @@ class LostWithdrawalsTest {
     assertThat(lostTimesPoints()).isEmpty();
   }
 
+  @Test
+  void aRestoreAfterAConfirmationWithoutTheArchiveRepeatsItHoweverLate() {
+    cluster.commit(new Command.ConfirmRestore("without the archive: it is away"));
+    pruneAfterThreeWindows();
+
+    Catalog restored = restore(cluster.catalog(), cluster.time(), List.of());
+
+    assertThat(restored.allErasures()).hasSize(1);
+    assertThat(restored.readers().teams()).containsEntry("events", List.of("risk"));
+  }
+
+  @Test
+  void theClusterItselfRepeatsItOnceTheArchiveIsBackAndThenPrunes() {
+    cluster.commit(new Command.ConfirmRestore("without the archive: it is away"));
+    assertThat(LostWithdrawals.areOverdue(Catalog.decode(cluster.catalog().encode()))).isTrue();
+
+    Command again = LostWithdrawals.overdue(cluster.catalog(), cluster.objects);
+    cluster.commit(again);
+    cluster.commit(again);
+
+    assertThat(cluster.catalog().allErasures()).hasSize(1);
+    pruneAfterThreeWindows();
+    assertThat(lostTimesPoints()).isEmpty();
+  }
+
+  @Test
+  void thatGivesNoTeamBackWhatItLostWhileTheArchiveWasBeingRead() {
+    cluster.commit(new Command.ConfirmRestore("without the archive: it is away"));
+    Command outdated = LostWithdrawals.overdue(cluster.catalog(), cluster.objects);
+    cluster.define(null, Map.of("events", List.of("fraud")), null);
+
+    cluster.commit(outdated);
+
+    assertThat(cluster.catalog().readers().teams()).containsEntry("events", List.of("fraud"));
+    assertThat(LostWithdrawals.areOverdue(cluster.catalog())).isTrue();
+  }
+
   private void pruneAfterThreeWindows() {
     Duration window = RecordedCluster.ARCHIVE.restoreWindow();
     PointWriter writer = cluster.newWriter();

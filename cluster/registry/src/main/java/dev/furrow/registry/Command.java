@@ -8,7 +8,9 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.access.Role;
+import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.gates.Chart;
@@ -126,6 +128,9 @@ public sealed interface Command {
   record ConfirmRestore(
       String reason, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Change> withdrawn)
       implements Command {
+    /** Starts the reason of an operator who can't wait for the archive. */
+    public static final String WITHOUT_ARCHIVE = "without the archive:";
+
     public ConfirmRestore(String reason) {
       this(reason, null);
     }
@@ -135,6 +140,13 @@ public sealed interface Command {
       return new ConfirmRestore(reason);
     }
   }
+
+  /**
+   * Makes up for a confirmation without the archive. It does nothing unless the readers and the
+   * sign-on are still those that the changes were worked out from.
+   */
+  record WithdrawAgain(List<Change> withdrawn, Readers readers, @Nullable SignOn signOn)
+      implements Internal {}
 
   /**
    * Records that the registry carries on from one member's disk, whose log ended at {@code after}.

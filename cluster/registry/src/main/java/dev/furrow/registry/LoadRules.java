@@ -265,6 +265,12 @@ final class LoadRules {
     return deliberation.time;
   }
 
+  /** The recovery's gap covers the hole that it leaves. */
+  static void revertPartial(Deliberation deliberation, long id, long time) {
+    String reason = "some of its rows may have been lost with the disks; load it again";
+    save(deliberation, deliberation.catalog.load(id).reverted(time), "revert_load", "", reason);
+  }
+
   private static void require(Load load, boolean allowed, String step) {
     if (!allowed) {
       throw FurrowException.refused(

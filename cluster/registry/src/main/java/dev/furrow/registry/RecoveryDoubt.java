@@ -9,6 +9,7 @@ import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -39,6 +40,19 @@ final class RecoveryDoubt {
       throw FurrowException.refused(
           "the archive says that the last administrator's token was revoked; create another first, which does not expire");
     }
+  }
+
+  static Result withdrawLate(Deliberation deliberation, Command.WithdrawAgain command) {
+    Restores restores = deliberation.catalog.restores();
+    if (restores.awaitArchive()
+        && command.readers().equals(deliberation.catalog.readers())
+        && Objects.equals(command.signOn(), deliberation.catalog.signOn())) {
+      if (!command.withdrawn().isEmpty()) {
+        withdrawAgain(deliberation, command.withdrawn());
+      }
+      deliberation.change(new Change.PutRestores(restores.withArchiveRead()));
+    }
+    return deliberation.done();
   }
 
   static void record(Deliberation deliberation, Command.RecoverRegistry command) {

@@ -121,7 +121,11 @@ final class RestoreRules {
       if (command.withdrawn() instanceof List<Change> withdrawn) {
         RecoveryDoubt.withdrawAgain(deliberation, withdrawn);
       }
-      deliberation.change(new Change.PutRestores(restores.allConfirmed(deliberation.time)));
+      boolean withoutArchive =
+          deliberation.since(Level.V0_5)
+              && command.reason().startsWith(Command.ConfirmRestore.WITHOUT_ARCHIVE);
+      deliberation.change(
+          new Change.PutRestores(restores.allConfirmed(deliberation.time, withoutArchive)));
     }
     for (Restores.Restore restore : restores.all()) {
       if (restore.confirmedAt() == Times.NEVER) {
@@ -145,7 +149,7 @@ final class RestoreRules {
       return deliberation.done();
     }
     Salvage salvage =
-        Objects.requireNonNullElse(command.salvage(), new Salvage(null, List.of(), 0));
+        Objects.requireNonNullElse(command.salvage(), new Salvage(null, List.of(), 0, List.of()));
     return salvage.catalog() instanceof byte[] later
         ? deliberation.upon(later, upon -> recover(upon, ledger, command, salvage))
         : recover(deliberation, ledger, command, salvage);
@@ -165,6 +169,9 @@ final class RestoreRules {
     deliberation.change(new Change.PutCluster(cluster));
     for (Load load : deliberation.catalog.pendingLoads()) {
       deliberation.change(new Change.PutLoad(load.abandoned(deliberation.time)));
+    }
+    for (long partial : salvage.partialLoads()) {
+      LoadRules.revertPartial(deliberation, partial, Math.min(salvage.cutAt(), deliberation.time));
     }
     String detail =
         "what was acknowledged after %s may have been lost with most of the registry's disks"

@@ -82,6 +82,7 @@ final class Rules {
       case Command.RestorePart part -> RestoreRules.addPart(deliberation, part);
       case Command.RestoreCluster restore -> RestoreRules.finish(deliberation, restore);
       case Command.ConfirmRestore confirm -> RestoreRules.confirm(deliberation, confirm);
+      case Command.WithdrawAgain again -> RecoveryDoubt.withdrawLate(deliberation, again);
       case Command.ListAnswers list -> remembered.madeBy(list.time(), deliberation.catalog);
       case Command.SetArchive set -> ArchiveRules.set(deliberation, set.settings());
       case Command.JoinNode join -> ClusterRules.join(deliberation, join);

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog the image of a later one than the log's, or null
  * @param cutAt the acceptance time for the entries whose own never reached the disk
+ * @param partialLoads those that the later catalog published, and of which a shard may lack rows
  */
-public record Salvage(byte @Nullable [] catalog, List<Copy> copies, long cutAt) {
+public record Salvage(
+    byte @Nullable [] catalog, List<Copy> copies, long cutAt, List<Long> partialLoads) {
   /**
    * One shard's entries.
    *

@@ -4,9 +4,11 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.Salvage;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.DataPlace;
 import dev.furrow.core.Futures;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ShardWrite;
@@ -44,39 +46,60 @@ public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implemen
           kept != null && kept.time() <= Math.max(covered, endOfReign.applyAsLong(kept.reign()));
       if (kept != null && !logHasTheCatalog && FedCatalog.isKeptBy(kept.catalog())) {
         List<Salvage.Copy> copies = copiesBy(kept.catalog(), kept.time(), Long.MAX_VALUE);
-        // Or it might show a load or a split of which the disk has only a part.
-        boolean hasAllThatItRestsOn =
-            copies.size() == kept.catalog().placements().size()
-                && copies.stream()
-                    .allMatch(
-                        copy ->
-                            copy.timed()
-                                >= kept.positions().getOrDefault(copy.shard(), Long.MAX_VALUE));
-        if (hasAllThatItRestsOn || isNeededAndSafe(kept.catalog(), logged, proved, copies)) {
+        long wholeThrough = wholeThrough(kept, copies);
+        List<Load> partial = loadsSealedAfter(wholeThrough, kept.catalog(), logged);
+        if (copies.size() == kept.catalog().placements().size()
+            && (wholeThrough == Times.NEVER
+                || (isNeeded(kept.catalog(), proved) && isSafe(kept.catalog(), logged, partial)))) {
           return new Salvage(
-              kept.catalog().encode(), copies, cutAt(copies, Math.max(logEnd, kept.time())));
+              kept.catalog().encode(),
+              copies,
+              cutAt(copies, Math.max(logEnd, kept.time())),
+              partial.stream().map(Load::id).toList());
         }
       }
       List<Salvage.Copy> copies =
           copiesBy(logged, proved, logHasTheCatalog ? Long.MAX_VALUE : proved);
-      return new Salvage(null, copies, cutAt(copies, logEnd));
+      return new Salvage(null, copies, cutAt(copies, logEnd), List.of());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /**
-   * A store that flushed under a later catalog can't go on without it. Another shard's missing rows
-   * are then just lost, under the recovery's gap, unless a change since the log rests on them.
-   */
-  private boolean isNeededAndSafe(
-      Catalog kept, Catalog logged, long proved, List<Salvage.Copy> copies) throws IOException {
-    boolean isNeeded = false;
+  /** By when the disk has every shard's rows: for ever, if it has all that the catalog rests on. */
+  private static long wholeThrough(FedCatalog.Version kept, List<Salvage.Copy> copies) {
+    return copies.stream()
+        .filter(copy -> copy.timed() < kept.positions().getOrDefault(copy.shard(), Long.MAX_VALUE))
+        .mapToLong(Salvage.Copy::time)
+        .reduce(Times.NEVER, Math::min);
+  }
+
+  /** The standing loads whose publication the log lacks, and that took rows after a time. */
+  private static List<Load> loadsSealedAfter(long time, Catalog kept, Catalog logged) {
+    Set<LoadState> known = logged.loads().stream().map(Load::state).collect(Collectors.toSet());
+    return kept.loads().stream()
+        .filter(load -> load.status() == Load.Status.PUBLISHED)
+        .filter(load -> load.state().sealedAt() > time && !known.contains(load.state()))
+        .toList();
+  }
+
+  /** A store that flushed under a later catalog can't go on without it. */
+  private boolean isNeeded(Catalog kept, long proved) throws IOException {
     for (ShardPlacement shard : kept.placements()) {
-      isNeeded |= furthestStore(shard.shard(), kept).time() > proved;
+      if (furthestStore(shard.shard(), kept).time() > proved) {
+        return true;
+      }
     }
-    return isNeeded
-        && copies.size() == kept.placements().size()
+    return false;
+  }
+
+  /**
+   * Whether a shard's missing rows are just lost, under the recovery's gap. No change since the log
+   * may rest on them, but for a load that can be reverted, since no purge has passed it.
+   */
+  private static boolean isSafe(Catalog kept, Catalog logged, List<Load> partial) {
+    long purged = kept.purges().latest().lastInstantIn(kept);
+    return partial.stream().allMatch(load -> load.state().publishedAt() > purged)
         && restingOnRows(logged).containsAll(restingOnRows(kept));
   }
 
@@ -85,8 +108,7 @@ public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implemen
         .filter(
             change ->
                 switch (change) {
-                  // A recovery abandons those that are pending.
-                  case Change.PutLoad(var load) -> load.state().publishedAt() != Times.NEVER;
+                  case Change.PutLoad(var load) -> load.annex() != null;
                   // Artifacts, baselines and the annex are rows too.
                   case Change.PutSplits _,
                       Change.AddModelVersion _,

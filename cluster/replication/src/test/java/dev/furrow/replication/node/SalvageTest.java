@@ -3,6 +3,7 @@ package dev.furrow.replication.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.core.DataPlace;
 import dev.furrow.core.Futures;
@@ -185,24 +186,80 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug(failsWith = "a is stopping")
   void soItDoesIfThatCatalogPublishedALoad() throws IOException {
-    goOnAfterFlushingUnder(
-        () -> {
-          var begin =
-              new Command.BeginLoad(
-                  Events.SCHEMA.name(),
-                  LoadState.Kind.PATCH,
-                  new TimeRange(0, Times.DAY),
-                  null,
-                  List.of(),
-                  "a slip");
-          long id = cluster.commit(begin).result(Result.LoadChanged.class).id();
-          cluster.commit(new Command.SealLoad(id));
-          cluster
-              .commit(new Command.PublishLoad(id, cluster.time(), LoadReport.EMPTY, 0, true))
-              .result(Result.LoadChanged.class);
-        });
+    goOnAfterFlushingUnder(this::publishAPatch);
+
+    assertThat(cluster.catalog().loads())
+        .extracting(Load::status)
+        .containsExactly(Load.Status.REVERTED);
+    assertThat(cluster.catalog().audit())
+        .extracting(entry -> entry.action())
+        .contains("revert_load");
+  }
+
+  @Test
+  void aLoadOfWhichTheDiskHasHalfShowsNoRowAndAWholeOneStands() throws IOException {
+    cluster.close();
+    cluster = new HostCluster(folder.resolve("two shards"));
+    cluster.found(2, 3, "a", "b", "c");
+    cluster.makePrimary(0, "b");
+    log = cluster.snapshot();
+    rowsWritten = 20;
+    long whole = beginAPatch();
+    stage(whole, 0, 0);
+    stage(whole, 1, 10);
+    publish(whole);
+    write("b");
+    long half = beginAPatch();
+    stage(half, 1, 1_000);
+    awaitOnDisk(2);
+    Futures.await(store("a", 1).flush());
+    cluster.stop("a");
+    stage(half, 0, 2_000);
+    publish(half);
+    cluster.stopAll();
+    cluster.start("a");
+    Futures.await(store("a", 1).flush());
+
+    recover();
+
+    assertEveryCopyGoesOnWithAllRows();
+  }
+
+  @Test
+  @KnownBug(failsWith = "a is stopping")
+  void soItDoesIfThatCatalogOrderedASplit() throws IOException {
+    goOnAfterFlushingUnder(() -> cluster.commit(new Command.SplitShards(4)));
+  }
+
+  private void publishAPatch() {
+    publish(beginAPatch());
+  }
+
+  private long beginAPatch() {
+    var begin =
+        new Command.BeginLoad(
+            Events.SCHEMA.name(),
+            LoadState.Kind.PATCH,
+            new TimeRange(0, Times.DAY),
+            null,
+            List.of(),
+            "a slip");
+    return cluster.commit(begin).result(Result.LoadChanged.class).id();
+  }
+
+  private void stage(long load, int shard, long first) {
+    Futures.await(
+        cluster
+            .host("b")
+            .write(shard, ShardWrite.staged(TABLE, load, ShardHostTest.rows(first, 10))));
+  }
+
+  private void publish(long load) {
+    cluster.commit(new Command.SealLoad(load));
+    cluster
+        .commit(new Command.PublishLoad(load, cluster.time(), LoadReport.EMPTY, 0, true))
+        .result(Result.LoadChanged.class);
   }
 
   @Test

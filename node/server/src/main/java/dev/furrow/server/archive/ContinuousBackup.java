@@ -70,6 +70,7 @@ public final class ContinuousBackup implements AutoCloseable {
   private final BackupScrub fullScrub;
   private final Periodic recording;
   private final Periodic pruning;
+  private final Periodic withdrawing;
   private volatile @Nullable Turn turn;
   private volatile boolean closed;
   private @Nullable Shipper shipper;
@@ -117,6 +118,7 @@ public final class ContinuousBackup implements AutoCloseable {
     recording = Periodic.guardingItself(JOB.name(), Duration.ZERO, BEAT, this::record);
     transport.on(RECORD_NOW, (_, _) -> recordNow());
     pruning = new Periodic("pruner", BEAT, this::tendIfDue);
+    withdrawing = new Periodic("lost-withdrawals", BEAT.multipliedBy(5), this::withdrawIfOwed);
   }
 
   /** Null on any node but the leader, and without an archive. */
@@ -220,6 +222,12 @@ public final class ContinuousBackup implements AutoCloseable {
             });
   }
 
+  private void withdrawIfOwed() {
+    if (timeline.isLeader() && timeline.catalog().created()) {
+      new Confirmations(timeline, archive).catchUp();
+    }
+  }
+
   private void tendIfDue() {
     long now = timeline.time();
     if (!(window() instanceof Duration window)) {
@@ -308,6 +316,7 @@ public final class ContinuousBackup implements AutoCloseable {
     closed = true;
     recording.close();
     pruning.close();
+    withdrawing.close();
     uploads.shutdownNow();
   }
 
