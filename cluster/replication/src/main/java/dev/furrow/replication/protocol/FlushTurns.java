@@ -23,14 +23,21 @@ final class FlushTurns {
    *
    * @param waiting those that need the journal's old end
    * @param excess where that ends
+   * @param isAwaited has all flush together, since their turns would take half a minute
    */
-  List<Integer> take(NavigableSet<Integer> waiting, int shardCount, long excess, long nowMillis) {
+  List<Integer> take(
+      NavigableSet<Integer> waiting,
+      int shardCount,
+      long excess,
+      boolean isAwaited,
+      long nowMillis) {
     List<Integer> taken = new ArrayList<>();
     if (!waiting.isEmpty() && (excess != lastExcess || nowMillis >= dueAt)) {
       lastExcess = excess;
       dueAt = nowMillis + LONGEST_WAIT_MILLIS;
+      int atOnce = isAwaited ? shardCount : Math.ceilDiv(shardCount, STEPS);
       // By turns, so that one which can't flush does not hold up the others.
-      while (taken.size() < Math.min(waiting.size(), Math.ceilDiv(shardCount, STEPS))) {
+      while (taken.size() < Math.min(waiting.size(), atOnce)) {
         Integer next = waiting.higher(lastShard);
         lastShard = next == null ? waiting.first() : next;
         taken.add(lastShard);

@@ -33,6 +33,11 @@ public interface Journal {
   /** The newest record that the journal would like to be rid of, or 0. */
   long excessThrough();
 
+  /** Whether a purge waits for some of the excess to go. */
+  default boolean isExcessAwaited() {
+    return false;
+  }
+
   /**
    * Drops records up to at most this sequence number, and returns those that went.
    *

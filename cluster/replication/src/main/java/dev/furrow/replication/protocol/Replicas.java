@@ -195,7 +195,12 @@ public final class Replicas implements Journal.Recovery {
     Collection<Integer> due =
         journal.isFailing()
             ? waiting
-            : flushTurns.take(waiting, replicas.size(), excess, environment.nowMillis());
+            : flushTurns.take(
+                waiting,
+                replicas.size(),
+                excess,
+                journal.isExcessAwaited(),
+                environment.nowMillis());
     due.forEach(shard -> replica(shard).requestFlush());
     long through =
         catalog == null

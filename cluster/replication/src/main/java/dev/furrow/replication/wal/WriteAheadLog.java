@@ -188,6 +188,11 @@ public final class WriteAheadLog implements Journal, Closeable {
     return 0;
   }
 
+  @Override
+  public boolean isExcessAwaited() {
+    return finished.stream().anyMatch(this::isUnwanted);
+  }
+
   public long lastSequence() {
     return lastSequence;
   }

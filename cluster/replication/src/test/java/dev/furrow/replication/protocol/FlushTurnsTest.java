@@ -24,7 +24,7 @@ class FlushTurnsTest {
       NavigableSet<Integer> waiting = new TreeSet<>();
       IntStream.range(0, shards).filter(shard -> oldestFile[shard] < excess).forEach(waiting::add);
 
-      List<Integer> flushed = turns.take(waiting, shards, excess, 0);
+      List<Integer> flushed = turns.take(waiting, shards, excess, false, 0);
 
       assertThat(flushed).hasSizeLessThanOrEqualTo(shards / RETAINED_FILES + 1);
       for (int shard : flushed) {
@@ -39,9 +39,18 @@ class FlushTurnsTest {
   void aShardThatCannotFlushHoldsUpNoOtherInAQuietLog() {
     NavigableSet<Integer> waiting = new TreeSet<>(List.of(3, 7));
 
-    assertThat(turns.take(waiting, 12, 1, 0)).containsExactly(3);
-    assertThat(turns.take(waiting, 12, 1, 1_000)).isEmpty();
-    assertThat(turns.take(waiting, 12, 1, 2_000)).containsExactly(7);
-    assertThat(turns.take(waiting, 12, 1, 4_000)).containsExactly(3);
+    assertThat(turns.take(waiting, 12, 1, false, 0)).containsExactly(3);
+    assertThat(turns.take(waiting, 12, 1, false, 1_000)).isEmpty();
+    assertThat(turns.take(waiting, 12, 1, false, 2_000)).containsExactly(7);
+    assertThat(turns.take(waiting, 12, 1, false, 4_000)).containsExactly(3);
+  }
+
+  @Test
+  void allFlushTogetherForAPurgeButNotAtEveryTick() {
+    NavigableSet<Integer> waiting = new TreeSet<>(List.of(3, 7, 9));
+
+    assertThat(turns.take(waiting, 12, 1, true, 0)).containsExactly(3, 7, 9);
+    assertThat(turns.take(waiting, 12, 1, true, 1_000)).isEmpty();
+    assertThat(turns.take(waiting, 12, 1, true, 2_000)).containsExactly(3, 7, 9);
   }
 }

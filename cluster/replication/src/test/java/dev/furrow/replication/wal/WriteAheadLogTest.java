@@ -170,9 +170,13 @@ class WriteAheadLogTest {
         awaitSync(log, log.append(SHARD, entry(position, 6 << 10)).sequence());
       }
       assertThat(log.excessThrough()).isEqualTo(10);
+      assertThat(log.isExcessAwaited()).isFalse();
+      assertThat(log.dropThrough(4)).isFalse();
+      assertThat(log.isExcessAwaited()).isTrue();
 
       assertThat(log.trim(4, new long[0])).last().isEqualTo(new Journal.Stretch(3, 4));
       await().until(() -> files().size() == 16);
+      assertThat(log.isExcessAwaited()).isFalse();
     }
 
     assertThat(recovered()).isEqualTo(LongStream.rangeClosed(5, 20).boxed().toList());

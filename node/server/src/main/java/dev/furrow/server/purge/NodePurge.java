@@ -196,11 +196,6 @@ public final class NodePurge implements AutoCloseable {
   }
 
   private void dropLogThrough(long end) {
-    for (CopyStatus copy : shards.status()) {
-      if (shards.local(copy.shard()) instanceof ShardStore store) {
-        var _ = store.save();
-      }
-    }
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!shards.dropLogThrough(end)) {
       if (System.nanoTime() - deadline > 0) {
