@@ -98,6 +98,12 @@ def test_a_stale_stream_is_not_tried_on_every_node(caller: furrow.Client, doors:
     assert sum(len(door.timeouts) for door in doors) < 20
 
 
+def test_a_long_job_is_waited_for_longer_than_a_usual_call(caller: furrow.Client, doors: list[Door]) -> None:
+    caller.post("/v1/nightly", {})
+
+    assert {timeout for door in doors for timeout in door.timeouts} == {str(12 * 3_600_000)}
+
+
 def test_retries_keep_within_a_budget(caller: furrow.Client, doors: list[Door]) -> None:
     for door in doors:
         door.shut = True

@@ -36,6 +36,9 @@ _WRITE_SECONDS_PER_MIB = 2.0
 _WRITE_STRETCHES = (1, 1, 2, 4, 8, 16)
 _CHANGE_SECONDS = 15.0
 _USUAL_WAIT = 60.0
+_LONG_JOB_WAIT = 12 * 3_600.0
+# Their work grows with the cluster's data, and another attempt would start it over.
+_LONG_JOBS = re.compile("/v1/(nightly|backups|.*/scrub)")
 _WRITES_ROWS = re.compile("/v1/(sources|views|loads)/[^/]+/(events|rows)|/push|/write-to-online-store")
 # The posts that the registry has no part in. Some must work while it is away.
 _BESIDE_THE_REGISTRY = re.compile(
@@ -127,6 +130,8 @@ class Connection:
     def post(self, target: str, body: Json, *, wait: float = _USUAL_WAIT, retry_for: float = 30) -> Json:
         if _WRITES_ROWS.fullmatch(target.partition("?")[0]):
             return self.write(target, body)
+        if _LONG_JOBS.fullmatch(target):
+            wait = _LONG_JOB_WAIT
         if _BESIDE_THE_REGISTRY.fullmatch(target):
             return loads(self.send("POST", target, _given(body), wait=wait, retry_for=retry_for).content)
         return loads(self._change(target, dumps(_given(body)), wait, retry_for).content)

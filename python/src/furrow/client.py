@@ -200,7 +200,7 @@ class Client:
 
     def scrub_archive(self) -> list[str]:
         """Reads every archived file, and returns the SHA-256 of each that is lost or damaged."""
-        return list(self._cluster.post(path("archive", "scrub"), {}, wait=3600)["lost"])
+        return list(self.post(path("archive", "scrub"), {})["lost"])
 
     def discard_rejects(
         self, target: str, *, entity: int | str | None = None, reason: str | None = None

@@ -1,10 +1,6 @@
 package dev.furrow.cli;
 
-import dev.furrow.client.Body;
-import dev.furrow.client.Request;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Futures;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,13 +34,7 @@ final class ArchiveCommand extends Subcommand {
       description =
           "Read every archived file and restore point now, and mend those that a node still has.")
   void scrub() {
-    JsonNode found =
-        Futures.await(
-            client()
-                .call(
-                    Request.post("/v1/archive/scrub", Body.json(object()))
-                        .withTimeout(Duration.ofHours(1)),
-                    JsonNode.class));
+    JsonNode found = client().post("/v1/archive/scrub", object());
     output().result(found);
     if (!found.path("lost").isEmpty()) {
       throw FurrowException.refused(

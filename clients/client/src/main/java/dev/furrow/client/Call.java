@@ -1,5 +1,6 @@
 package dev.furrow.client;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The {@link RetryBudget} pays for every attempt but the first, unless it leaves a node that is
  * down for one that is not. If it can't, a lookup ends and any other call waits.
+ *
+ * <p>A {@linkplain Request#isLongJob long job} with no timeout of its own outlasts the client's, as
+ * long as a node that has it answers probes. Another attempt would only start the work over.
  */
 final class Call {
   static final String DEADLINE = "furrow-deadline";
@@ -44,12 +48,16 @@ final class Call {
   /** How long to keep trying when nothing listens at any address. */
   private static final long UNREACHABLE_PATIENCE = SECONDS.toNanos(1);
 
+  private static final long LONGEST_JOB = HOURS.toNanos(12);
+
   final CompletableFuture<Response> result = new CompletableFuture<>();
 
   private final Dispatcher dispatcher;
   private final Loop loop;
   private final Request request;
   private final long startedAt = System.nanoTime();
+  private final long timeoutNanos;
+  private final boolean outlastsTimeout;
   private final long deadline;
   private final Map<String, String> headers;
   private final @Nullable Endpoint askFirst;
@@ -61,6 +69,7 @@ final class Call {
   private @Nullable Response refusal;
   private @Nullable Endpoint refusedBy;
   private @Nullable Attempt latest;
+  private @Nullable Long firstSetbackAt;
   private int retriesPaid;
   private String trouble = "no node answered";
   private boolean reachedNode;
@@ -79,7 +88,10 @@ final class Call {
     this.dispatcher = dispatcher;
     this.loop = loop;
     this.request = request;
-    this.deadline = startedAt + timeoutNanos;
+    this.timeoutNanos = timeoutNanos;
+    this.outlastsTimeout = request.timeout() == null && request.isLongJob();
+    this.deadline =
+        startedAt + (outlastsTimeout ? Math.max(timeoutNanos, LONGEST_JOB) : timeoutNanos);
     this.headers = headers;
     this.askFirst = askFirst;
   }
@@ -169,7 +181,7 @@ final class Call {
   }
 
   private void waitForBudget() {
-    if (request.isLookup() || isHopeless()) {
+    if (request.isLookup() || isHopeless() || isStalled()) {
       giveUp();
     } else {
       startOverSoon();
@@ -177,6 +189,13 @@ final class Call {
   }
 
   private void onSlow() {
+    if (isStalled()) {
+      timeOut();
+      return;
+    }
+    if (outlastsTimeout) {
+      pending.forEach(attempt -> dispatcher.probeSometimes(attempt.node));
+    }
     patience = untried.isEmpty() ? PROBE_AFTER : Math.min(patience * 2, PROBE_AFTER);
     wakeAfter(patience, this::onSlow);
     if (pending.isEmpty() || request.node() != null) {
@@ -229,7 +248,7 @@ final class Call {
     if (!elsewhere) {
       untried.clear();
     }
-    afterSetback();
+    afterSetback(attempt);
   }
 
   private void succeeded(Endpoint node) {
@@ -260,12 +279,30 @@ final class Call {
     } else if (!absent && attempt.node.url.toString().startsWith("http:")) {
       trouble += "; if the cluster uses TLS, its URLs start with https";
     }
-    afterSetback();
+    afterSetback(attempt);
   }
 
-  private void afterSetback() {
+  /** The timeout counts from the first of a row of setbacks, so a job survives nodes' deaths. */
+  private boolean isStalled() {
+    if (!outlastsTimeout) {
+      return false;
+    }
+    long oneTimeoutAgo = System.nanoTime() - timeoutNanos;
+    return (firstSetbackAt == null ? startedAt : firstSetbackAt) - oneTimeoutAgo < 0
+        && pending.stream()
+            .allMatch(attempt -> attempt.abort == null || attempt.node.silentSince(oneTimeoutAgo));
+  }
+
+  private void afterSetback(Attempt failed) {
     setBack = true;
-    if (!untried.isEmpty() || pending.stream().anyMatch(attempt -> !attempt.node.avoided())) {
+    long now = System.nanoTime();
+    if (firstSetbackAt == null || now - failed.beganAt > timeoutNanos) {
+      firstSetbackAt = now;
+    }
+    if (isStalled()) {
+      giveUp();
+    } else if (!untried.isEmpty()
+        || pending.stream().anyMatch(attempt -> !attempt.node.avoided())) {
       askNext();
     } else if (request.node() != null || isHopeless()) {
       giveUp();

@@ -40,6 +40,8 @@ public record Request(
           "/v1/(read|history|training-sets|nightly|backups|simulation/.*)|/v2/.*|/get-online-features"
               + "|/v1/.*/(score|search|keys|rows|heartbeat|scrub|read|renew)");
 
+  private static final Pattern LONG_JOBS = Pattern.compile("/v1/(nightly|backups|.*/scrub)");
+
   public static Request get(String path) {
     return new Request("GET", path, Body.EMPTY, null, null, null, null, null);
   }
@@ -111,6 +113,11 @@ public record Request(
         && node == null
         && !writesRows()
         && !BESIDE_THE_REGISTRY.matcher(path).matches();
+  }
+
+  /** Whether its work grows with the cluster's data, so that no usual limit fits it. */
+  boolean isLongJob() {
+    return mayChangeState() && LONG_JOBS.matcher(path).matches();
   }
 
   boolean mayChangeState() {

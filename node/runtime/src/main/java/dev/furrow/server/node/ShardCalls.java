@@ -45,7 +45,12 @@ public final class ShardCalls {
         new MessageType(65, MessageType.Lane.BULK),
         Duration.ofSeconds(15),
         Duration.ofHours(1),
-        Duration.ofSeconds(1));
+        Duration.ofSeconds(1)),
+    /**
+     * The same, for work on all of a copy's data, which queues behind that of its node's others.
+     */
+    WHOLE_COPY(
+        BACKGROUND.message, BACKGROUND.catchUpWait, Duration.ofHours(12), BACKGROUND.patience);
 
     private final MessageType message;
     private final Duration catchUpWait;
@@ -120,9 +125,8 @@ public final class ShardCalls {
     this.accounts = accounts;
     notFoundCheck = new NotFoundCheck(timeline);
     copies = new Copies(self.name(), transport, timeline, shards, ownDisk);
-    for (Pace pace : Pace.values()) {
-      transport.on(pace.message, this::answer);
-    }
+    transport.on(Pace.INTERACTIVE.message, this::answer);
+    transport.on(Pace.BACKGROUND.message, this::answer);
     transport.on(ON_BEHALF, (_, body) -> callOnBehalf(new Bytes.Reader(body)));
     transport.on(
         CANCEL,

@@ -43,7 +43,7 @@ public final class ArchiveRoutes implements RouteGroup {
     scrub =
         calls.async(
             "scrub-archive",
-            ShardCalls.Pace.BACKGROUND,
+            ShardCalls.Pace.WHOLE_COPY,
             (shard, store, _) -> keeper.scrub(shard, store).thenApply(Json::bytes));
     this.timeline = timeline;
     this.changes = changes;

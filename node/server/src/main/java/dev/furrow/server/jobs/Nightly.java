@@ -77,7 +77,7 @@ public final class Nightly implements RouteGroup, AutoCloseable {
     onShard =
         calls.async(
             "nightly",
-            ShardCalls.Pace.BACKGROUND,
+            ShardCalls.Pace.WHOLE_COPY,
             (shard, store, tendsFirst) ->
                 check(shard, store, Json.read(tendsFirst, Boolean.class)).thenApply(Json::bytes));
     Gauge.builder("furrow.nightly.age.seconds", this::ageSeconds).register(metrics);
