@@ -22,9 +22,27 @@ unanswered with `--erasures --seed 12010 --faults 5 --nodes 3 --ease 3 --ballast
 | With all | 51 | Failed: 7 calls, and the scrub. Those before the sixth fault took at most 34 s. |
 | With all | 12010 | Failed: 4 calls |
 
-**Left.** A client waits 60 s and then asks another node, which starts over, so a run that takes longer is never answered. Under seed 12010 the
-purge alone took longer. Not tried: a retry that takes up its first attempt's run, whichever node it reaches.
-
 **Tests.** `SharedJobsTest` and `YieldingPoolTest`. The last two fixes have none of their own.
 
 **Cost.** On a machine with no CPU to spare, one thread of each such pool competes with scoring; not measured. A scrub holds up to four registries in memory.
+
+## Clients gave up on a node that was at work
+
+A client waited 60 s, and its caller's retry started over, so a longer run was never answered.
+
+**Fix.** Both clients wait up to 12 hours for a nightly run, a scrub or the start of a backup. The Java client's timeout limits only silence, and a row of failed attempts.
+A node waits as long for another's shard, where it waited an hour. A purge also [waited for flushes](1430-purge-waits-for-flush-turns.md).
+
+| Build | Seed | Also on its eight cores | Result |
+|---|---|---|---|
+| Before | 12010 | Thread dumps | Passed. One attempt timed out, and calls took up to 85 s. |
+| The Java client waits | 51 | A build and tests, for two minutes | Failed: 3 calls. Others were answered after up to 146 s. Stopped during the last scrub. |
+| With all | 51 | Builds and acceptance tests, for seven minutes or more | Failed: 8 calls, three findings on availability, and [a node ran out of heap](1431-node-out-of-heap-in-archive-run.md). Others were answered after up to 275 s. |
+
+**Left.** Seed 51 still fails. Its rounds come 10,000 times as fast and fill the cores, and dumps show the upkeep waiting for flushes. A run then takes minutes, and starts over
+whenever a fault restarts its node. Runs whose callers have gone go on: one dump had 19. The last scrub was reading files, on two nodes at once.
+Not tried: a retry that takes up its first attempt's run, and seed 51 on idle cores.
+
+**Tests.** `LongJobTest`, of which two failed without the fix, and one in `test_retries.py`, which did too. The wait between nodes has none.
+
+**Cost.** A job that hangs on a live node holds its caller for 12 hours, as does a frozen node if a Python client knows no other. The fault test checks its limits between calls, so they no longer end one slow call.
