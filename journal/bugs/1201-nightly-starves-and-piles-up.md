@@ -38,6 +38,7 @@ A node waits as long for another's shard, where it waited an hour. A purge also 
 | Before | 12010 | Thread dumps | Passed. One attempt timed out, and calls took up to 85 s. |
 | The Java client waits | 51 | A build and tests, for two minutes | Failed: 3 calls. Others were answered after up to 146 s. Stopped during the last scrub. |
 | With all | 51 | Builds and acceptance tests, for seven minutes or more | Failed: 8 calls, three findings on availability, and [a node ran out of heap](1431-node-out-of-heap-in-archive-run.md). Others were answered after up to 275 s. |
+| With all | 12010 | Nothing | Passed |
 
 **Left.** Seed 51 still fails. Its rounds come 10,000 times as fast and fill the cores, and dumps show the upkeep waiting for flushes. A run then takes minutes, and starts over
 whenever a fault restarts its node. Runs whose callers have gone go on: one dump had 19. The last scrub was reading files, on two nodes at once.
