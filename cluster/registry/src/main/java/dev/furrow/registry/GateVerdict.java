@@ -1,8 +1,12 @@
 package dev.furrow.registry;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.access.Holders;
+import dev.furrow.catalog.access.Identity;
+import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.gates.Gate;
+import dev.furrow.catalog.gates.GateHistory;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
@@ -57,6 +61,12 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
         objections.add(
             "check %s %s (%s)".formatted(check.name(), flaw, remedy(check, gate, version)));
       } else if (result != null
+          && level.isAtLeast(Level.V0_5)
+          && isAuthorsOwn(catalog, model, result, check)) {
+        objections.add(
+            "check %s was recorded by %s, whose holder registered this version or one just like it (%s)"
+                .formatted(check.name(), result.author(), remedy(check, gate, version)));
+      } else if (result != null
           && level != Level.V0_2
           && failures.against(result, check, time) instanceof GateResult failure) {
         objections.add(standing(failure));
@@ -72,6 +82,31 @@ public record GateVerdict(List<String> objections, List<GateResult> passed) {
           "the gate has no check whose result could stop a bad model (add a recorded check, or a limit such as `auc: {min: 0.7}`)");
     }
     return new GateVerdict(List.copyOf(objections), List.copyOf(passed));
+  }
+
+  /** Two names may prove to be one person's only after the result was recorded. */
+  private static boolean isAuthorsOwn(
+      Catalog catalog, Model model, GateResult result, Check check) {
+    if (!(check instanceof Check.Recorded recorded)
+        || (recorded.by() == null && mayApproveOwn(catalog, result))) {
+      return false;
+    }
+    return new GateHistory(model)
+        .twinsOf(result.version()).stream()
+            .map(model::version)
+            .filter(twin -> twin.registeredAt() < result.recordedAt())
+            .map(ModelVersion::author)
+            .anyMatch(
+                author ->
+                    !Identity.areSame(author, result.author())
+                        && Holders.mayBeSame(catalog, author, result.author()));
+  }
+
+  /** No person's roles are kept, but from level 5 on one in doubt had to be an administrator. */
+  private static boolean mayApproveOwn(Catalog catalog, GateResult result) {
+    return catalog.findToken(result.author()) instanceof Token token
+        ? token.actor().administrator()
+        : catalog.cluster().follows(Level.V0_5, result.recordedAt());
   }
 
   private static String under(Gate gate, String finding) {

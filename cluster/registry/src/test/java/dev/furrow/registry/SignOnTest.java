@@ -223,6 +223,32 @@ class SignOnTest {
     cluster.run(desk, Harness.passing(1, "review"));
   }
 
+  @Test
+  void anApprovalStopsCountingOnceItsHolderProvesToBeTheAuthor() {
+    approveWithAnotherTokenOfTheAuthor(Role.APPROVER);
+
+    assertThat(cluster.refused(cluster.promoting(1)).toString()).contains("recorded by desk");
+
+    cluster.run(heldBy("bo oidc:12", "colleague"), Harness.passing(1, "review"));
+    cluster.run(cluster.promoting(1));
+  }
+
+  @Test
+  void unlessAnAdministratorGaveIt() {
+    approveWithAnotherTokenOfTheAuthor(Role.ADMINISTRATOR);
+
+    assertThat(cluster.run(cluster.promoting(1))).isInstanceOf(Result.Moved.class);
+  }
+
+  private void approveWithAnotherTokenOfTheAuthor(Role role) {
+    cluster.apply(gate("recorded: [review]"));
+    cluster.apply(OFF);
+    cluster.run(cluster.token("laptop", "cards", Role.MODEL_OWNER), REGISTER);
+    cluster.run(cluster.token("desk", "cards", role), Harness.passing(1, "review"));
+    cluster.run(new Command.SetHolder("laptop", "ann oidc:4711"));
+    cluster.run(new Command.SetHolder("desk", "ann oidc:4711"));
+  }
+
   private static Command creating(String token, String holder) {
     return new Command.CreateToken(
         token, "cards", List.of(Role.MODEL_OWNER, Role.APPROVER), token, null, holder);

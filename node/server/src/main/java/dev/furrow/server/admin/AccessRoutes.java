@@ -36,7 +36,7 @@ public final class AccessRoutes implements RouteGroup {
       @Nullable String team,
       @Nullable List<Role> roles,
       @Nullable Duration expires,
-      @Nullable String holder) {}
+      @Nullable Object holder) {}
 
   private record Issued(String name, String token) {}
 
@@ -50,7 +50,7 @@ public final class AccessRoutes implements RouteGroup {
       @Micros long expiresAt,
       @Nullable String holder) {}
 
-  private record Holder(@Nullable String holder) {}
+  private record Holder(@Nullable Object holder) {}
 
   private final LocalNode self;
   private final Timeline timeline;
@@ -88,7 +88,8 @@ public final class AccessRoutes implements RouteGroup {
   private Issued create(Request request) {
     NewToken body = request.json(NewToken.class);
     String name = required(body.name(), "name");
-    if (body.holder() != null) {
+    String holder = holderIn(body.holder());
+    if (holder != null) {
       requireHoldersKnown();
     }
     // A retry on any node must come to the same secret, or it would return one that was not kept.
@@ -111,16 +112,24 @@ public final class AccessRoutes implements RouteGroup {
             roles,
             Token.hashOf(secret),
             body.expires(),
-            body.holder()),
+            holder),
         Result.Done.class);
     return new Issued(name, secret);
   }
 
   private Result.Done setHolder(Request request) {
-    String holder = required(request.json(Holder.class).holder(), "holder");
+    String holder = required(holderIn(request.json(Holder.class).holder()), "holder");
     requireHoldersKnown();
     return changes.submit(
         request, new Command.SetHolder(request.parameter("name"), holder), Result.Done.class);
+  }
+
+  /** A holder is for good, so a number or a boolean does not pass for a name. */
+  private static @Nullable String holderIn(@Nullable Object field) {
+    if (field == null || field instanceof String) {
+      return (String) field;
+    }
+    throw FurrowException.badInput("field holder must be a text");
   }
 
   /** A leader of release 0.4.0 would overlook one. */

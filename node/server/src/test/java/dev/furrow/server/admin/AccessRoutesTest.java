@@ -50,6 +50,7 @@ class AccessRoutesTest {
         new HttpServer(self, routes, accounts, new Tokens(timeline, () -> 0), (_, _, _) -> {})) {
       assertThat(create(address, "null")).contains("furrow_");
       assertThat(create(address, "\"ann\"")).contains(Token.HOLDER_AWAITS_UPGRADE);
+      assertThat(create(address, "7")).contains("must be a text");
     }
   }
 
