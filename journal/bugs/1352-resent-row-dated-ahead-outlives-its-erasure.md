@@ -4,4 +4,13 @@
 
 **Cause.** A repeated erasure keeps its own time, and spares a row that is both dated and accepted after it. The first sending was in the lost time, so the nodes can't tell this row from a returned key's.
 
-**Not tried.** The archive has the first sending, so the confirmation could compare rows with it. The guide now says to leave such rows out.
+**No rule can be right.** Take a row that is dated ahead, and sent before its key's erasure.
+
+| History | After the archive's last point | Truth |
+|---|---|---|
+| 1 | Nothing | The row is erased. |
+| 2 | The same row is sent again, and confirmed. | It counts, being dated and sent after the erasure. |
+
+Both leave the same disk and archive, and the operator sends the same row after the recovery. So even a comparison with the archive's first sending would lose a confirmed row in the second. No fix was built. Only the operator knows, and the guide says to leave such rows out.
+
+**Test.** `ErasedViewsTest.itAlsoTakesARowDatedAheadThatIsSentAgain` is expected to fail.

@@ -108,14 +108,22 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
 
   /** Of arriving {@link RejectMark}s, all but those whose row {@link #wasUnderWay}. */
   public RowBatch withoutMarksUnderWay(RowBatch marks, long asOf) {
-    IntPredicate goes =
-        row ->
-            marks.fieldCount() > RejectMark.RECORD
-                && !marks.isRetraction(row)
-                && !marks.isNull(RejectMark.RECORD, row)
-                && stagedErasedAt(marks.entity(row), asOf)
-                    >= Math.max(Times.BEGINNING + 1, marks.value(RejectMark.WRITTEN_AT, row));
-    return replace(marks, goes, (kept, row) -> {});
+    return replace(marks, row -> wasMarkUnderWay(marks, row, asOf), (kept, row) -> {});
+  }
+
+  /** Whether a reader sent one of these rows or marks before it had heard of its erasure. */
+  public boolean wasAnyUnderWay(RowBatch rows, RowBatch marks, long asOf) {
+    return (rows.hasProvenances()
+            && IntStream.range(0, rows.size()).anyMatch(row -> wasUnderWay(rows, row, asOf)))
+        || IntStream.range(0, marks.size()).anyMatch(row -> wasMarkUnderWay(marks, row, asOf));
+  }
+
+  private boolean wasMarkUnderWay(RowBatch marks, int row, long asOf) {
+    return marks.fieldCount() > RejectMark.RECORD
+        && !marks.isRetraction(row)
+        && !marks.isNull(RejectMark.RECORD, row)
+        && stagedErasedAt(marks.entity(row), asOf)
+            >= Math.max(Times.BEGINNING + 1, marks.value(RejectMark.WRITTEN_AT, row));
   }
 
   private static RowBatch replace(
@@ -140,8 +148,7 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
 
   private boolean takes(RowBatch rows, int row, long asOf) {
     long time = rows.eventTime(row);
-    return (time <= keys.newestAt() && covers(erasedAt(rows.entity(row), asOf), time, Times.NEVER))
-        || wasUnderWay(rows, row, asOf);
+    return time <= keys.newestAt() && covers(erasedAt(rows.entity(row), asOf), time, Times.NEVER);
   }
 
   /** A reader that knew of the erasure would have dropped the record, or said that it is later. */
@@ -150,7 +157,9 @@ public record ErasedRows(ErasedKeys keys, List<String> keyTypes) {
     return record != null
         && record.isInTurn()
         && record.writtenAt() <= keys.newestAt()
-        && record.writtenAt() <= stagedErasedAt(rows.entity(row), asOf);
+        && record.kind() != Provenance.Kind.UNLINKING
+        && record.writtenAt() <= stagedErasedAt(rows.entity(row), asOf)
+        && !takes(rows, row, asOf);
   }
 
   /** Whether the entity was erased after an acceptance time. */

@@ -205,6 +205,14 @@ public record ShardWrite(
         sealedChanges);
   }
 
+  /**
+   * Whether its reader must read its records again, as it had not heard of an erasure. Only the
+   * reader can tell which side of that a record is on, and mark the values that lack it.
+   */
+  public boolean overlooks(ErasedRows erased, long asOf) {
+    return !erased.isEmpty() && !marks.isEmpty() && erased.wasAnyUnderWay(rows, rejectMarks, asOf);
+  }
+
   /** Its marks still advance. A load's rows stay, since they are counted when it is published. */
   public ShardWrite without(ErasedRows erased, long asOf) {
     return erased.isEmpty() || loadId != LoadState.STREAMED

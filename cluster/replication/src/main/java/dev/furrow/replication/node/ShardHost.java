@@ -6,6 +6,7 @@ import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.DataPlace;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.StreamBeat;
@@ -278,8 +279,12 @@ public final class ShardHost implements Shards, AutoCloseable {
 
   @Override
   public CompletableFuture<Receipt> write(int shard, ShardWrite write) {
-    // The stores would drop those rows too, but by then the logs have them.
-    byte[] payload = write.without(peers.catalog().erased(write.tableId()), Times.NEVER).encode();
+    // The stores would keep those rows out too, but by then the logs have them.
+    ErasedRows erased = peers.catalog().erased(write.tableId());
+    if (write.overlooks(erased, Times.NEVER)) {
+      return refuse(ErrorCode.UNAVAILABLE, "an erasure has overtaken these records");
+    }
+    byte[] payload = write.without(erased, Times.NEVER).encode();
     if (payload.length > MAX_WRITE_BYTES) {
       return refuse(ErrorCode.TOO_LARGE, "one write to a shard may not be over 64 MiB");
     }

@@ -1,5 +1,6 @@
 package dev.furrow.store.write;
 
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
@@ -154,7 +155,11 @@ public final class LogApplier {
   }
 
   private boolean storeUnerased(long acceptedAt, ShardWrite given) {
-    ShardWrite write = given.without(loads.erased(given.tableId()), acceptedAt);
+    ErasedRows erased = loads.erased(given.tableId());
+    if (given.overlooks(erased, acceptedAt)) {
+      return false;
+    }
+    ShardWrite write = given.without(erased, acceptedAt);
     if (write.sealedChanges().size() == 0) {
       return store(acceptedAt, write);
     }
