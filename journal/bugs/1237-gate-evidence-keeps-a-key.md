@@ -9,7 +9,7 @@
 **Fix.** The key ends that refusal, and `Unmeasurable` cuts it off. A training set's caller still gets it. A result that an earlier release stored loses the key as it is read, so no answer or new copy of the catalog has it.
 
 **Left.** If an earlier release's result has moved to the annex, that page keeps its bytes. Pages are named by their digests, and nothing rewrites one.
-`ObstaclesTest.theAnnexKeepsNoPurgedKeyInAnOldGateResult` is expected to fail.
+Such a key [never shows `purged`](1351-old-evidence-stays-in-the-registry.md).
 
 **Tests.** `GateTest.aHalfBackfilledVersionIsNeitherMeasuredNorComplete`, `GateResultTest`.
 

@@ -1,5 +1,6 @@
 package dev.furrow.catalog;
 
+import dev.furrow.core.Erasure;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,6 +20,11 @@ public record Purges(Purge done, List<Purge> open) {
 
   public Purge latest() {
     return open.isEmpty() ? done : open.getLast();
+  }
+
+  /** A later purge may have found the key again. */
+  public boolean haveFinished(Erasure erasure) {
+    return done.finishes(erasure) && open.stream().allMatch(purge -> purge.finishes(erasure));
   }
 
   /** The last that is known up to an instant. */

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,14 +48,8 @@ public record GateResult(
     @Nullable String annex) {
   private static final int QUOTED_CHARS = 300;
 
-  /** Releases up to 0.4.0 stored a key so, and {@link #quotedEvidence} may have cut it short. */
-  private static final Pattern KEYED_LABEL =
-      Pattern.compile("the label of entity .*?(?= at \\d{4}-\\d\\d-\\d\\dT|$)", Pattern.DOTALL);
-
   public GateResult {
-    if (evidence.contains("it can't be measured: ")) {
-      evidence = KEYED_LABEL.matcher(evidence).replaceAll("a label");
-    }
+    evidence = KeyedEvidence.withoutKey(evidence);
     model = Shared.of(model);
     digest = Shared.of(digest);
     policy = policy == null ? null : Shared.of(policy);
@@ -73,16 +66,22 @@ public record GateResult(
 
   /** As much of a failure's evidence as a refusal gives. That much stays in the catalog. */
   public String quotedEvidence() {
-    return evidence.substring(0, Math.min(evidence.length(), QUOTED_CHARS));
+    String shown = KeyedEvidence.shown(evidence);
+    return shown.substring(0, Math.min(shown.length(), QUOTED_CHARS));
   }
 
   /** All that the registry's rules read. */
   public GateResult annexed(String page) {
-    return withoutCharts(passed ? "" : quotedEvidence(), Map.of(), page);
+    return with(passed ? "" : quotedEvidence(), Map.of(), List.of(), page);
   }
 
-  private GateResult withoutCharts(
-      String words, Map<String, Double> numbers, @Nullable String page) {
+  /** Without what {@link KeyedEvidence} keeps for purges. */
+  public GateResult shown() {
+    return with(KeyedEvidence.shown(evidence), metrics, charts, annex);
+  }
+
+  private GateResult with(
+      String words, Map<String, Double> numbers, List<Chart> drawn, @Nullable String page) {
     return new GateResult(
         model,
         version,
@@ -96,7 +95,7 @@ public record GateResult(
         team,
         words,
         numbers,
-        List.of(),
+        drawn,
         limits,
         holdout,
         callers,
@@ -123,8 +122,9 @@ public record GateResult(
                                 catalog,
                                 catalog.model(one.model).version(one.version).spec().refs())
                             .admit(actor)
-                    ? one.withoutCharts(one.evidence, one.metrics, null)
+                    ? one.with(one.evidence, one.metrics, List.of(), null)
                     : one)
+        .map(GateResult::shown)
         .toList();
   }
 }

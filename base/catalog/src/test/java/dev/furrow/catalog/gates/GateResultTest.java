@@ -2,6 +2,8 @@ package dev.furrow.catalog.gates;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Erasure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -25,10 +27,24 @@ class GateResultTest {
     assertThat(evidenceOf(typed)).isEqualTo(typed);
   }
 
+  @Test
+  void onlyThePlacesOfItsPartsAreStoredAgain() {
+    GateResult old = resultOf(START + "the label of entity ann|shop at 2025-03-01T00:00:00Z");
+    String stored = resultOf(old.evidence()).evidence();
+
+    assertThat(stored).doesNotContain("ann", "shop");
+    assertThat(KeyedEvidence.placesIn(stored))
+        .contains(Erasure.placeOf(EntityKey.of("shop").hash()));
+    assertThat(old.quotedEvidence()).isEqualTo(START + "a label at 2025-03-01T00:00:00Z");
+  }
+
   private static String evidenceOf(String stored) {
+    return resultOf(stored).shown().evidence();
+  }
+
+  private static GateResult resultOf(String stored) {
     return new GateResult(
-            "m", 1, "d", "auc", null, 1, 0, false, "ann", "cards", stored, Map.of(), List.of(),
-            null, null, Map.of(), 1, 2, null)
-        .evidence();
+        "m", 1, "d", "auc", null, 1, 0, false, "ann", "cards", stored, Map.of(), List.of(), null,
+        null, Map.of(), 1, 2, null);
   }
 }

@@ -37,8 +37,12 @@ public final class ErasedRejects {
 
   /** Whether it went with its entity, though a purge may have yet to remove it. */
   static boolean has(Reject reject, int table, Catalog catalog) {
+    return wentBy(Times.NEVER, reject, table, catalog);
+  }
+
+  private static boolean wentBy(long asOf, Reject reject, int table, Catalog catalog) {
     return reject.entity() instanceof String key
-        && cameBy(catalog.erased(table).erasedAt(EntityKey.of(key), Times.NEVER), reject, catalog);
+        && cameBy(catalog.erased(table).erasedAt(EntityKey.of(key), asOf), reject, catalog);
   }
 
   static boolean cameBy(long erasedAt, Reject reject, Catalog catalog) {
@@ -112,22 +116,19 @@ public final class ErasedRejects {
 
   /**
    * Whether an old record was filed whole after a purge's instant, and may have a key that the
-   * purge is to finish. The purge does not remove it, even if it has been discarded since.
+   * purge finishes. The purge does not remove it, even if it has been discarded since.
    */
   public static boolean slippedPast(
       Purge purge, int shard, ShardStore store, Catalog catalog, long now) {
-    List<Erasure> due =
-        catalog.allErasures().stream()
-            .filter(
-                one -> purge.finishes(one) && !catalog.purges().lastToLeaveNodes().finishes(one))
-            .toList();
+    List<Erasure> due = catalog.allErasures().stream().filter(purge::finishes).toList();
     Sight sight = Sight.at(now, Loads.NONE);
     for (Table table : catalog.tables()) {
       ErasedRows erased = catalog.erased(table.id());
       NavigableSet<Long> times = timesOf(due.stream(), erased);
       Predicate<Reject> hasKey =
           reject ->
-              has(reject, table.id(), catalog) || mayHaveKey(reject, table.id(), times, catalog);
+              wentBy(purge.through(), reject, table.id(), catalog)
+                  || mayHaveKey(reject, table.id(), times, catalog);
       if (!times.isEmpty()
           && Quarantine.anyFiledAfter(
               purge.instant(), catalog.shardMap(), shard, store, sight, table.id(), hasKey)) {

@@ -2,6 +2,8 @@ package dev.furrow.server.purge;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Purge;
+import dev.furrow.catalog.gates.GateResult;
+import dev.furrow.catalog.gates.KeyedEvidence;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Level;
@@ -23,6 +25,9 @@ import java.util.stream.Stream;
 
 /** Finds what a purge that began now would have to leave in place. */
 public final class Obstacles {
+  private static final String REJECTS =
+      "a replay or discard of the rejects without an entity that may have its key";
+
   private final Timeline timeline;
   private final Annex annex;
   private final ShardCall<Long, Long[]> inRejects;
@@ -53,6 +58,7 @@ public final class Obstacles {
   /** Whether a reader that had yet to hear of a purge has stored one of its keys again. */
   boolean haveComeSince(Purge purge) {
     return timeline.catalog().cluster().level().isAtLeast(Level.V0_5)
+        && timeline.catalog().allErasures().stream().anyMatch(purge::finishes)
         && inLateRejects.onAll(Futures.await(timeline.barrier()), purge).contains(true);
   }
 
@@ -62,8 +68,8 @@ public final class Obstacles {
   Purge survey(long through, boolean areSettled) {
     Catalog catalog = timeline.currentCatalog();
     long instant = Futures.await(timeline.barrier()); // so no load has ended after it unseen
-    List<Erasure> unfinished =
-        Removals.unfinishedBy(catalog.purges().lastToLeaveNodes(), through, catalog);
+    Set<Erasure> unfinished =
+        Set.copyOf(Removals.unfinishedBy(catalog.purges().lastToLeaveNodes(), through, catalog));
     Map<String, Predicate<Erasure>> obstacles = new LinkedHashMap<>();
     obstacles.put("every node to be up, and to have stored its decisions", _ -> !areSettled);
     obstacles.put(
@@ -77,27 +83,45 @@ public final class Obstacles {
                                 .erased(load.tableId())
                                 .keyTypes()
                                 .contains(one.entityType())));
-    obstacles.put(
-        "a replay or discard of the rejects without an entity that may have its key",
-        ofKeysErasedAt(
-            inRejects.onAll(instant, instant).stream()
-                .flatMap(Stream::of)
-                .collect(Collectors.toSet())));
+    Set<Long> inReject =
+        inRejects.onAll(instant, instant).stream().flatMap(Stream::of).collect(Collectors.toSet());
+    obstacles.put(REJECTS, ofKeysErasedAt(inReject));
     obstacles.put(
         "a release that can purge it from the report of a load from before 0.4.0",
         ofKeysErasedAt(ErasedExamples.heldUp(catalog, annex)));
+    obstacles.replaceAll((_, holdsUp) -> one -> unfinished.contains(one) && holdsUp.test(one));
+    if (catalog.cluster().level().isAtLeast(Level.V0_5)) {
+      // An earlier purge may have missed these, so they also hold up what it has finished.
+      obstacles.merge(REJECTS, one -> inReject.contains(one.at()), Predicate::or);
+      Set<Integer> inEvidence = placesInEvidence(catalog);
+      obstacles.put(
+          "a release that can purge it from a gate result from before 0.5.0",
+          one -> inEvidence.contains(one.place()));
+    }
     List<Purge.Hold> holds = new ArrayList<>();
     obstacles.forEach(
         (name, holdsUp) ->
             holds.add(
                 new Purge.Hold(
                     name,
-                    unfinished.stream()
-                        .filter(holdsUp)
+                    catalog.allErasures().stream()
+                        .filter(one -> one.since() <= through && holdsUp.test(one))
                         .map(Erasure::at)
                         .collect(Collectors.toSet()))));
     holds.removeIf(hold -> hold.erasures().isEmpty());
     return new Purge(instant, through, holds, Horizons.dueIn(catalog), Times.NEVER);
+  }
+
+  private Set<Integer> placesInEvidence(Catalog catalog) {
+    List<GateResult> old =
+        catalog.models().stream()
+            .flatMap(model -> model.results().stream())
+            .filter(result -> !catalog.cluster().follows(Level.V0_5, result.recordedAt()))
+            .filter(result -> KeyedEvidence.mayHaveHadKey(result.evidence()))
+            .toList();
+    return annex.wholeResults().apply(old).stream()
+        .flatMap(result -> KeyedEvidence.placesIn(result.evidence()))
+        .collect(Collectors.toSet());
   }
 
   /** A key may have been erased several times. */

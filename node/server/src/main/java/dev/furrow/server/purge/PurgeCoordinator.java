@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
  *   <li>None begins while a node is at work on the last, which it would keep from ending.
  *   <li>It has left the nodes only when every node, up or not, has said twice in a row that it is
  *       clean. Once would miss a copy that moved between two answers.
- *   <li>If a reject has brought a key back by then, another purge takes its place.
+ *   <li>If a reject has brought a key back by then, another purge takes its place. If one does so
+ *       later, another follows.
  *   <li>It is done only when the archive has nothing from before then, and no node caches any.
  * </ul>
  */
@@ -60,6 +61,7 @@ public final class PurgeCoordinator implements AutoCloseable {
   private final Periodic schedule;
   private long surveyedAt;
   private long sweptAt;
+  private long searchedAt;
 
   public PurgeCoordinator(
       Timeline timeline,
@@ -73,7 +75,7 @@ public final class PurgeCoordinator implements AutoCloseable {
     this.sweep = sweep;
     Gauge.builder(
             "furrow.erasure.unpurged.age.seconds",
-            () -> (double) ageOfOldest(one -> !purges().done().finishes(one)) / Times.SECOND)
+            () -> (double) ageOfOldest(one -> !purges().haveFinished(one)) / Times.SECOND)
         .register(metrics);
     schedule = new Periodic("purge", PAUSE, this::stepIfLeader);
   }
@@ -102,7 +104,8 @@ public final class PurgeCoordinator implements AutoCloseable {
 
   private boolean leavesWork(Purge last, long through) {
     return !Removals.unfinishedBy(last, through, timeline.catalog()).isEmpty()
-        || isDueWithoutErasures();
+        || isDueWithoutErasures()
+        || (last.hasLeftNodes() && obstacles.haveComeSince(last));
   }
 
   /** Begins a purge of all that is erased by now, unless someone else has begun one meanwhile. */
@@ -138,6 +141,12 @@ public final class PurgeCoordinator implements AutoCloseable {
     } else if (isTimeAgain(sweptAt, Times.of(window(timeline.catalog())))) {
       sweptAt = now;
       var _ = leaveArchive(window(timeline.catalog()));
+    }
+    if (latest.hasLeftNodes() && isTimeAgain(searchedAt, now - latest.leftNodesAt())) {
+      searchedAt = now;
+      if (obstacles.haveComeSince(latest)) {
+        var _ = beginAfter(latest);
+      }
     }
   }
 
@@ -228,7 +237,7 @@ public final class PurgeCoordinator implements AutoCloseable {
   /** What an erasure waits for; null once it is purged. */
   public static @Nullable String awaitedBy(Erasure erasure, Catalog catalog) {
     Purges purges = catalog.purges();
-    if (purges.done().finishes(erasure)) {
+    if (purges.haveFinished(erasure)) {
       return null;
     }
     for (Purge purge : purges.open()) {

@@ -133,9 +133,9 @@ class ObstaclesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "shows purged while a reject has the key")
   void oneWhoseWriteStallsThroughAWholePurgeIsFoundByTheNext(@TempDir Path folder) {
-    ShardWrite stalled = recordOfAnErasedKey().whole();
+    Filings record = recordOfAnErasedKey();
+    ShardWrite stalled = record.whole();
     try (Storage storage = new Storage(1 << 20, 1, SegmentHook.NONE);
         ShardStore store = storage.open(folder, Loads.NONE, _ -> {})) {
       purgeAndRemoveRows(store);
@@ -148,11 +148,30 @@ class ObstaclesTest {
       assertThat(isKept && awaited() == null)
           .as("shows purged while a reject has the key")
           .isFalse();
+
+      write(store, record.removal());
+      purgeAndRemoveRows(store);
+      assertThat(awaited()).isNull();
+      purgeAndRemoveRows(store);
+      assertThat(purgesBegun).isEqualTo(3);
     }
   }
 
   @Test
-  @KnownBug(failsWith = "shows purged while the annex has the key")
+  @KnownBug(failsWith = "until the next look")
+  void suchARecordEndsPurgedAtOnce(@TempDir Path folder) {
+    ShardWrite stalled = recordOfAnErasedKey().whole();
+    try (Storage storage = new Storage(1 << 20, 1, SegmentHook.NONE);
+        ShardStore store = storage.open(folder, Loads.NONE, _ -> {})) {
+      purgeAndRemoveRows(store);
+
+      write(store, stalled);
+
+      assertThat(awaited()).as("what it waits for until the next look").isNotNull();
+    }
+  }
+
+  @Test
   void theAnnexKeepsNoPurgedKeyInAnOldGateResult(@TempDir Path folder) throws IOException {
     level = Level.V0_4;
     List<NodeRecord> founders = List.of(new NodeRecord("a", "localhost", 1, "a", false));
@@ -178,6 +197,11 @@ class ObstaclesTest {
       assertThat(isKept && awaited() == null)
           .as("shows purged while the annex has the key")
           .isFalse();
+      assertThat(awaited()).contains("gate result");
+
+      erase(4712);
+      purgeAndRemoveRows(store);
+      assertThat(awaited()).isNull();
     }
   }
 

@@ -59,7 +59,9 @@ record Approvals(
         version.registeredAt(),
         move,
         promotion,
-        whole.apply(history.reliedOnBy(promotion)),
-        whole.apply(history.failuresBefore(number, promotion.acceptedAt())));
+        whole.apply(history.reliedOnBy(promotion)).stream().map(GateResult::shown).toList(),
+        whole.apply(history.failuresBefore(number, promotion.acceptedAt())).stream()
+            .map(GateResult::shown)
+            .toList());
   }
 }
