@@ -16,4 +16,4 @@
 | Every copy refuses whatever 0.4.0 may have taken | No copy knows what the others took, so right answers of committed instants would become 410 on all. |
 | Rebuilding every copy from one at the finish | That would work, but moves all the data. |
 
-**No test.** Today's code removes no expired row below level 5, and a rebuild of the copies is out of an in-process store's reach. It takes a cluster of 0.4.0.
+**Test.** `ExpiredEntitiesTest.copiesAgreeOnWhatOnlyOneOfThemPurgedUnderRelease040` is expected to fail. It writes 0.4.0's note by hand.

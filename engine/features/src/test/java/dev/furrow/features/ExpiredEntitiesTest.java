@@ -9,19 +9,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
+import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.registry.Command;
 import dev.furrow.store.Removal;
 import dev.furrow.store.Sight;
+import dev.furrow.store.table.Companion;
 import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -122,6 +126,34 @@ class ExpiredEntitiesTest {
         Sight.at(shard.now(), shard.catalog()::loadStates),
         row -> times.add(row.eventTime()));
     assertThat(times).as("rows above the last that stands").containsExactly(OLD);
+  }
+
+  @Test
+  @KnownBug(failsWith = "a copy that 0.4.0 purged")
+  void copiesAgreeOnWhatOnlyOneOfThemPurgedUnderRelease040() {
+    open(folder);
+    long knownAt = shard.stream("bureau@v1", row(KEY, OLD) + row(KEY, OLD + DAY));
+    long then = shard.stream("bureau@v1", retracted(row(KEY, OLD + DAY)));
+    Plan plan = shard.plan("bureau@v1:score");
+    assertThat(shard.read(plan, KEY, then, then).isPresent(0)).isTrue();
+
+    Row note =
+        new Row(3)
+            .entity(EntityKey.of(KEY))
+            .id(0)
+            .time(OLD + DAY - 1)
+            .set(0, OLD)
+            .set(1, knownAt)
+            .set(2, knownAt);
+    shard.write(
+        ShardWrite.streamed(
+            Companion.EXPIRED.idFor(shard.catalog().table("bureau@v1").id()),
+            new RowBatch.Builder(Collections.nCopies(3, FieldType.LONG)).add(note).build(),
+            List.of()));
+
+    assertThatCode(() -> shard.read(plan, KEY, then, then))
+        .as("a copy that 0.4.0 purged")
+        .doesNotThrowAnyException();
   }
 
   @Test
