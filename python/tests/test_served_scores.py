@@ -17,6 +17,7 @@ from sklearn.ensemble import HistGradientBoostingClassifier, HistGradientBoostin
 from sklearn.frozen import FrozenEstimator
 from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LinearRegression, LogisticRegression
+from sklearn.naive_bayes import BernoulliNB
 from sklearn.neighbors import KNeighborsClassifier
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import (
@@ -102,6 +103,23 @@ def test_an_imputer_may_add_and_drop_columns(client: furrow.Client, last: Any, n
     model = make_pipeline(SimpleImputer(add_indicator=True), StandardScaler(), last)
 
     assert_served_as_its_own(client, model, sample, rows)
+
+
+@pytest.mark.parametrize(("code", "first"), [(999_999_999, 14_130), (0.99, 14_140)])
+def test_a_code_for_null_that_32_bits_round_is_imputed(
+    client: furrow.Client, code: float, first: int
+) -> None:
+    sample = SAMPLE.assign(debt=np.where(LABELS, code, SAMPLE["months"] % 7))
+    rows = pd.DataFrame({"months": 4.0, "debt": [code, 3.0]}, index=[first, first + 1])
+    client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
+    imputer = SimpleImputer(missing_values=code, add_indicator=True)
+
+    assert_served_as_its_own(client, make_pipeline(imputer, LogisticRegression()), sample, rows)
+
+
+def test_a_naive_bayes_that_has_its_own_threshold_is_refused() -> None:
+    with pytest.raises(ValueError, match="put a Binarizer before it"):
+        export(BernoulliNB(binarize=0.5).fit(SAMPLE, LABELS.astype(int)), SAMPLE)
 
 
 def test_a_fraction_among_categories_is_read_as_the_library_reads_it(client: furrow.Client) -> None:

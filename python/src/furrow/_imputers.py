@@ -28,7 +28,9 @@ def impute(scope: Any, operator: Any, container: Any) -> None:
     def is_missing(values: str) -> str:
         if np.isnan(imputer.missing_values):
             return graph.node("IsNaN", values)
-        return graph.node("Equal", values, graph.constant(imputer.missing_values))
+        # NumPy compares a 32-bit value with a Python number in 32 bits.
+        code = imputer.missing_values + np.float32(0) if is_short(imputer) else imputer.missing_values
+        return graph.node("Equal", values, graph.constant(code))
 
     parts = []
     if kept:

@@ -55,11 +55,11 @@ def cuts_into_bins(model: Any) -> bool:
 
 
 def has_fine_categories(model: Any) -> bool:
-    """Whether 32 bits would round an encoder's category, or another whole number to it."""
+    """Whether 32 bits would round a category or an imputer's code for null, or another whole number to it."""
     return any(
         np.any((np.abs(known) >= 2**24) | (np.abs(known - known.astype(np.float32)) > 0))
         for part in parts(model)
-        for known in getattr(part, "categories_", ())
+        for known in getattr(part, "categories_", [np.array([getattr(part, "missing_values", 0)])])
         if known.dtype.kind in "iuf"
     )
 
@@ -120,6 +120,13 @@ def parse_columns(scope: Any, model: Any, inputs: list[Any], custom_parsers: Any
     return sklearn_parsers_map[type(model)](scope, model, inputs, custom_parsers=custom_parsers)
 
 
+def _cuts_rounded_values(bayes: Any, model: Any) -> bool:
+    """Its converter compares in 32 bits. A zero stays one there, unless a MinMaxScaler has made it."""
+    return bayes.binarize is not None and (
+        bayes.binarize != 0 or any(type(part).__name__ == "MinMaxScaler" for part in parts(model))
+    )
+
+
 def require_faithful(model: Any, last: Any) -> None:
     """Refuses what converts to a graph with other scores, on rows that a sample may well lack."""
     for part in parts(model):
@@ -134,6 +141,8 @@ def require_faithful(model: Any, last: Any) -> None:
             advice = "merge the rare categories in a derived feature"
         elif name == "OrdinalEncoder":
             advice = "use a OneHotEncoder, or the numbers themselves"
+        elif name == "BernoulliNB" and _cuts_rounded_values(part, model):
+            advice = "put a Binarizer before it, and pass binarize=None"
         elif name == "IsotonicRegression":
             advice = 'calibrate with method="sigmoid"'
         elif hasattr(part, "kneighbors"):

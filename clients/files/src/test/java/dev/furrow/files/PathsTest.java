@@ -103,6 +103,20 @@ class PathsTest {
   }
 
   @Test
+  void soDoesOneInTheObjectThatHoldsTheRow() throws IOException {
+    String record =
+        "{\"after\":{\"borrower_id\":7,\"event_id\":1,\"event_time\":\""
+            + AT
+            + "\",\"__op\":\"%s\"}}";
+
+    assertThat(isDeletionIn("kept.jsonl", record.formatted("c"))).isFalse();
+    assertThat(isDeletion("after.__op,after.__deleted", "d,true")).isTrue();
+    assertThatThrownBy(() -> isDeletionIn("gone.jsonl", record.formatted("d")))
+        .hasMessageContaining("`__op` says");
+    assertThatThrownBy(() -> isDeletion("after.__op", "d")).hasMessageContaining("`__op` says");
+  }
+
+  @Test
   void aFlagInsideAnObjectIsFoundInTheLastRow() throws IOException {
     String row = "7,1," + AT + ",{'%s': true}\n";
     String clean =

@@ -53,6 +53,12 @@ public final class FlatColumns {
         flags.put(sign.name(), column);
       }
     }
+    RowReader.placesOfOperation(table).stream()
+        .map(place -> String.join(".", place))
+        .filter(this::isGivenUndeclared)
+        .findFirst()
+        .filter(column -> !column.equals(RowReader.OPERATION_UPSTREAM))
+        .ifPresent(column -> flags.put(RowReader.OPERATION_UPSTREAM, column));
   }
 
   private boolean isGivenUndeclared(String name) {

@@ -35,7 +35,7 @@ public final class RowReader {
   public static final String DELETED_UPSTREAM = "__deleted";
 
   /** Where Debezium can put the operation of a row that it has flattened. */
-  private static final String OPERATION_UPSTREAM = "__op";
+  static final String OPERATION_UPSTREAM = "__op";
 
   /** The column that says when an imported row became known. */
   public static final String AVAILABLE_AT = "available_at";
@@ -198,12 +198,30 @@ public final class RowReader {
     if (schema.columns().noneMatch(DELETED_UPSTREAM::equals)) {
       add(DELETED_UPSTREAM, new Converter.Flag(this::setDeletedUpstream));
     }
-    boolean declaresOperation =
-        schema.columns().anyMatch(OPERATION_UPSTREAM::equals)
-            || (schema.paths() != null && schema.paths().containsValue(OPERATION_UPSTREAM));
-    if (!declaresOperation) {
-      add(OPERATION_UPSTREAM, new Converter.Word(op -> operationDeletes = op.equals("d")));
+    if (!placesOfOperation(schema).isEmpty()) {
+      add(OPERATION_UPSTREAM, new Converter.Word(this::takeFlattenedOperation));
     }
+  }
+
+  /** In the record, and then in each object that holds the row. None if the table declares it. */
+  static List<List<String>> placesOfOperation(TableSchema schema) {
+    if (schema
+        .columns()
+        .anyMatch(
+            column ->
+                column.equals(OPERATION_UPSTREAM)
+                    || schema.stepsTo(column).contains(OPERATION_UPSTREAM))) {
+      return List.of();
+    }
+    List<String> steps = schema.stepsToRow();
+    return IntStream.rangeClosed(0, steps.size())
+        .mapToObj(depth -> new DeletionSign(steps.subList(0, depth), OPERATION_UPSTREAM).steps())
+        .toList();
+  }
+
+  private void takeFlattenedOperation(String op) {
+    operationDeletes |= op.equals("d");
+    hasUpstreamFlag |= op.equals("u");
   }
 
   private void setRetraction(long flag) {
@@ -276,6 +294,10 @@ public final class RowReader {
                 scope == Scope.ENTITY ? rowDepth : 0));
     if (takesFlags()) {
       DeletionSign.allOf(schema).forEach(sign -> watchFor(sign, record));
+      placesOfOperation(schema).stream()
+          .skip(1)
+          .forEach(
+              place -> record.add(place, requireNonNull(cells.get(OPERATION_UPSTREAM)), -1, 0));
     }
     return record;
   }

@@ -9,12 +9,16 @@ import dev.furrow.core.EntityKey;
  */
 public final class Unlinkings {
   private static final EntityKey NOBODY = EntityKey.of(Long.MIN_VALUE);
+  private static final long ANY_TIME = 0;
 
   private Unlinkings() {}
 
   /** As yet without its id. */
   public static Row of(Provenance record, int fields) {
-    return new Row(fields).entity(NOBODY).time(0).provenance(record.as(Provenance.Kind.UNLINKING));
+    return new Row(fields)
+        .entity(NOBODY)
+        .time(ANY_TIME)
+        .provenance(record.as(Provenance.Kind.UNLINKING));
   }
 
   /** One that ends no row, and only starts the notes. */
@@ -29,6 +33,11 @@ public final class Unlinkings {
     }
     all.add(announcement(rows.fieldCount()));
     return all.build();
+  }
+
+  /** A retraction's has its time, and ends no row of another. */
+  public static boolean reaches(RowBatch rows, int row, long time) {
+    return rows.eventTime(row) == ANY_TIME || rows.eventTime(row) == time;
   }
 
   public static boolean isOne(RowBatch rows, int row) {

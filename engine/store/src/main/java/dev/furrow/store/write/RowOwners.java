@@ -40,6 +40,10 @@ final class RowOwners {
     }
 
     Holding then(Holding next) {
+      // A load may never be published, or be reverted, and the streamed row then counts.
+      if (next.record.equals(LOADED) && !record.equals(LOADED) && !record.isDeletion()) {
+        return this;
+      }
       return next.precedes(this) && !precedes(next) ? this : next;
     }
   }
@@ -144,7 +148,9 @@ final class RowOwners {
     long handle = handleOf(row);
     for (var each : new TreeMap<>(requireNonNull(holdings.get(handle))).entrySet()) {
       Holding held = each.getValue();
-      if (held.record.isDeletion() || new Holding(0, acceptedAt, record).precedes(held)) {
+      if (held.record.isDeletion()
+          || !Unlinkings.reaches(rows, row, held.time)
+          || new Holding(0, acceptedAt, record).precedes(held)) {
         continue;
       }
       Link link = new Link(handle, each.getKey());

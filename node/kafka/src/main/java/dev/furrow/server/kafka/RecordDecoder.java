@@ -238,6 +238,7 @@ final class RecordDecoder implements AutoCloseable {
       if (assignment.sendsUnlinkings()
           && !e.getMessage().endsWith(RowReader.PLACEHOLDER)
           && readUnlessBad(timeless, value) instanceof Row row
+          && timeless.reader().isDeletedUpstream()
           && timeless.reader().lacksKey()) {
         last = timeless;
         return row;
@@ -293,6 +294,9 @@ final class RecordDecoder implements AutoCloseable {
         Provenances.judge(assignment, source, timestamp, time, Provenances.Form.DELETION, readAt);
     TableSchema schema = assignment.table().schema();
     Row unlinking = Unlinkings.of(record, schema.fields().size());
+    if (timed != null && timed.isRetraction() && !identity.reader().isDeletedUpstream()) {
+      unlinking.time(time);
+    }
     if (assignment.table().kind() == Table.Kind.SOURCE) {
       return unlinking.idOf(row);
     }

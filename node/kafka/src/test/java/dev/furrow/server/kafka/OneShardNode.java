@@ -276,6 +276,13 @@ final class OneShardNode implements AutoCloseable {
   }
 
   void publish(LoadState.Kind kind, TimeRange range, List<String> chunks) {
+    long id = stage(kind, range, chunks);
+    submit(now(), new Command.SealLoad(id));
+    submit(now(), new Command.PublishLoad(id, now(), LoadReport.EMPTY, 1, true))
+        .result(Result.class);
+  }
+
+  long stage(LoadState.Kind kind, TimeRange range, List<String> chunks) {
     Duration delay = kind == LoadState.Kind.IMPORT ? Duration.ofMinutes(1) : null;
     var begin = new Command.BeginLoad(table().name(), kind, range, delay, List.of(), null);
     long id = submit(now(), begin).result(Result.LoadChanged.class).id();
@@ -289,9 +296,7 @@ final class OneShardNode implements AutoCloseable {
               && level.isAtLeast(Level.V0_5);
       write(ShardWrite.staged(table().id(), id, areChanges ? rows.asPosted(true) : rows)).join();
     }
-    submit(now(), new Command.SealLoad(id));
-    submit(now(), new Command.PublishLoad(id, now(), LoadReport.EMPTY, 1, true))
-        .result(Result.class);
+    return id;
   }
 
   private Table table() {

@@ -3,6 +3,8 @@ package dev.furrow.server.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.Level;
+import dev.furrow.core.LoadState;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.features.Values;
 import dev.furrow.testing.KnownBug;
@@ -128,6 +130,44 @@ class UnlinkedRowsTest {
     node.post(String.join("\n", first, first.replace("false", "true"), row(7, 1, hour, 9000)));
     assertThat(amount(1)).isEqualTo("9005");
     send("row", 7, NULL, hour, 9000);
+    assertThat(amount(1)).isEqualTo("marked");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0, 9000", "false, 1, 0", "true, 0, 9000", "true, 1, null"})
+  void aKeylessRetractionTakesOnlyItsOwnTime(boolean isView, int hour, String expected) {
+    if (isView) {
+      defineView("keyed_by_row: true,");
+    } else {
+      defineSource(true, SKIP);
+    }
+    send("row", 7, 1, 1, 9000);
+    String retraction = row(7, NULL, hour, 1).replace("__deleted", "_deleted");
+    topic.send("row", retraction.replace("false", "true"), node.now());
+    assertThat(amount(1)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"row, 0", "namesake, marked"})
+  void aLoadThatIsNeverPublishedHasNoSay(String key, String expected) {
+    defineSource(true, SKIP);
+    send("row", 8, 1, 0, 9000);
+    assertThat(amount(1)).isEqualTo("9000");
+    send(key, 8, NULL, 0, 9000);
+    node.pass(Times.MINUTE);
+    var _ =
+        node.stage(
+            LoadState.Kind.LOAD, new TimeRange(DAY_AGO, DAY_AGO + 1), List.of(row(8, 1, 0, 9000)));
+    assertThat(amount(1)).isEqualTo(expected);
+  }
+
+  @Test
+  void anUpdateThatOnlyItsOperationShowsNeedsFixedEntity() {
+    defineSource(false, SKIP);
+    String flag = "__deleted\":\"false";
+    topic.send("row", row(7, 1, 0, 9000).replace(flag, "__op\":\"c"), node.now());
+    assertThat(amount(1)).isEqualTo("9000");
+    topic.send("row", row(7, 1, 1, 100).replace(flag, "__op\":\"u"), node.now());
     assertThat(amount(1)).isEqualTo("marked");
   }
 
