@@ -601,3 +601,13 @@ and the rest were found by testers, which were models. [Checks on the way to 0.5
 | [1351](bugs/1351-old-evidence-stays-in-the-registry.md) | A key in 0.4.0's gate evidence stays in the registry's files after `purged` |
 | [1352](bugs/1352-resent-row-dated-ahead-outlives-its-erasure.md) | An erased row that is dated ahead comes back if it is sent again after a recovery |
 | [1353](bugs/1353-restore-applies-an-erasure-twice.md) | A restore of a recovery's lost time applied each erasure twice |
+| [1410](bugs/1410-keyless-retraction-took-every-time.md) | A keyless retraction took its row at every time |
+| [1411](bugs/1411-dry-run-changed-an-unlinking.md) | A dry run or a reverted load changed what an unlinking did |
+| [1412](bugs/1412-unread-operations.md) | A wrapped `__op` was not read, nor one that updates |
+| [1413](bugs/1413-rounded-code-for-null.md) | An imputer's code for null was served as a value |
+| [1414](bugs/1414-bernoulli-threshold.md) | A `BernoulliNB` was served with other scores |
+| [1430](bugs/1430-purge-waits-for-flush-turns.md) | A purge waited for copies to flush by turns |
+| [1431](bugs/1431-node-out-of-heap-in-archive-run.md) | A node ran out of heap in a fault run with an archive |
+| [1440](bugs/1440-confirmed-without-the-archive.md) | A confirmation without the archive gave up its erasures for good |
+| [1450](bugs/1450-shard-drops-a-record-sent-after-an-erasure.md) | A shard dropped a record that was sent just after an erasure |
+| [1451](bugs/1451-approval-outlives-set-holder.md) | An approval still counted after its holder proved to be the author |

@@ -42,11 +42,24 @@ It caught 33 planted lies. A second reader found its checker looser on lag under
 | `--governance --seed 12011`, likewise | Passed |
 | Seeds 51 and 12010 again, [four runs](bugs/1201-nightly-starves-and-piles-up.md) on later builds | All failed in the same way |
 
+A fourth tester (a model) restored that checker's strictness, and recorded 1.6 M calls to `ae0763ec`, with up to three clusters on eight cores. Eight of the nine runs failed. None showed a lost write or a wrong value, and 32 planted lies were caught.
+It did not judge upgrades, a recovery from one disk, overload, S3, sign-on, monitors or the clients. **The pass was not repeated after the last fixes.**
+
+| Seed | Verdict |
+|---|---|
+| 14001, 14002, 14004, 14006 to 14009 | Failed on 149 marks with no lagging partition to explain them. The checker asked three entities, where lag is kept for each shard; that is the likely cause. In 14001 an emptied node had also not healed in 120 s. |
+| 14003 | Passed |
+| 14005 | Failed, unexplained: with days sped up, a batch view 28 h old had a `lag_ms` of 48.6 h |
+| 14011, 14012, two short runs that ask about 300 entities | Passed. No second reader saw that change. |
+| 14021, its own mix of change feeds, splits and erasures | Failed on 36 values of a `keyed_by_row` view and 86 repeated reads. The samples look like errors of its oracle; not confirmed. |
+
+[1201](bugs/1201-nightly-starves-and-piles-up.md) has the later runs of `furrow faults local`: seed 12010 passed twice, and 51 failed twice.
+
 On a machine overloaded over fivefold, `e3ed8ea3` failed `ShortMixTest` and `RollingUpgradeTest` for pauses and refusals, and the latter also for a `nightly` that took minutes.
 It failed `WideWorkloadTest` because `GapCheck` held a gap's first close against its second opening. That record passed once the check was corrected.
 Under a like load, `168ab84a` failed `ShortMixTest` for eight scores that lagged over 5 s in a kill, and `RollingUpgradeTest` for `nightly`.
 
-The last check of 0.4.0, on `3d227975`, failed in all three runs. None reported a wrong value.
+The last check of 0.4.0 (bug 810), on `3d227975`, failed in all three runs. None reported a wrong value.
 
 | Seed | Failure | Likely cause, not proved |
 |---|---|---|
@@ -57,6 +70,14 @@ The last check of 0.4.0, on `3d227975`, failed in all three runs. None reported 
 ## Upgrading
 
 0.4.0's own `furrow faults local --nodes 3 --kinds UPGRADE --faults 6 --ease 3 --ballast 0 --seed 9201` passed, with `6f7e7e75` as the next build, seed 9202 with `f8ac3279`, and seed 9203 with `52812c8f`.
+Seed 9204, with `ae0763ec`, failed 116 checks of gaps. Those that it printed were marks after the finish, from when a gap also marks `max_future` past its end. This release's checker passes that record.
+
+A tester (a model) went from 0.4.0 to `ae0763ec`, back, and forward again.
+
+| Seed | Verdict |
+|---|---|
+| 1420, under load | Failed only because a gate had too few requests. No row was lost, no replay changed, and four restores were right. |
+| 1421, a random history | Failed: 11 of 2,580 answers, all of views with a retention, became 410 or `_gone`. A late step of the horizon is likely; not confirmed. |
 
 ## What the fixes cost
 
@@ -75,3 +96,5 @@ The median is 5% lower, and the ranges overlap.
 |---|---|---|
 | `3db9f89a` | 2,561, 3,713, 3,638 | 56, 6.3, 6.7 |
 | `52812c8f` | 2,213, 2,467, 2,450 | 6.5, 7.9, 6.7 |
+| `3db9f89a`, again; a busy host in the last | 3,568, 3,514, 1,653 | 7.1, 8.2, 39 |
+| `ae0763ec`; a busy host in the first | 2,239, 2,369, 2,487 | 14, 7.0, 6.8 |

@@ -19,7 +19,7 @@ Today's behaviour was read from the code and from the other bugs' files. Only ro
 | 4 | The guarantees say where each promise ends. | True | They list what is trusted, and the archive's outages. `keyed_by_entity` and [calls of several entities](710-one-call-several-instants.md) are exceptions no more. |
 | 5 | An erasure holds within 5 s, and is final. | The 5 s: true ([774](774-cut-off-node-answers-for-five-minutes.md)). Final: only with an archive. | A folder [can't know](772-restore-revives-what-was-withdrawn.md) what followed it. Older tokens are refused until the operator confirms. |
 | 6 | Repeat erasures after a restore. | True | It is the backup guide's first step. |
-| 7 | `purged` means that no file has the rows. | True ([773](773-purged-key-stays-in-files.md)) | The guarantees link to the traces that stay. |
+| 7 | `purged` means that no file has the rows. | Partly: see the README's known issues ([773](773-purged-key-stays-in-files.md)) | The guarantees link to the traces that stay. |
 | 8 | A load with erased rows still publishes. | True ([794](794-chunk-around-an-erasure-counts-twice.md)) | A chunk is always staged alike. |
 | 9 | A retention ends its older rows at once. | Text | It ends those before its horizon. That moves by committed steps, so that every copy answers alike. |
 | 10 | `overloaded` and `unavailable` mean that nothing was stored. | True already | A partly stored write gets `outcome_unknown`. The internal page was wrong. `ShardWritesTest` is new. |
@@ -28,7 +28,7 @@ Today's behaviour was read from the code and from the other bugs' files. Only ro
 | 13 | The archive restores any instant of 14 days. | Outages and planned stops: true ([711](711-gaps-in-continuous-backup.md)). The rest: text. | Logs need room, a lost object is lost, and to wait for the archive would stop writes with it. |
 | 14 | No fresh score needs the archive. | Text | Any number of rows may be retracted, so nodes would have to keep them all. The score gets 503. |
 | 15 | Old history is stored once. | Racing nodes: true ([805](805-two-uploads-leave-two-objects.md)). The rest: text. | Copies whose files differ each need their own. It costs only space. |
-| 16 | Adding `fixed_entity` mends a change feed. | Text | With an archive, all history would first have to return to every copy, which is a new feature. The refusal says to define a new source. |
+| 16 | Adding `fixed_entity` mends a change feed. | True ([1261](1261-old-source-cannot-become-a-change-feed.md)) | The apply fetches the history first. |
 | 17 | No summary changes an answer. | True of nodes that compute rightly ([1271](1271-summary-of-other-rows.md)) | One that does not also answers wrongly without summaries. |
 | 18 | With a node down, scoring goes on and writes pause for 2 s at most. | Text | Speed work. The runbook has the tests' 3 s, and the misses. |
 | 19 | Overload is refused to the team that causes it. | It is, but others are slowed: text | Speed work, and [787](787-reads-delay-changes-on-shared-cores.md) is open. |
