@@ -114,7 +114,8 @@ def test_a_code_for_null_that_32_bits_round_is_imputed(
     client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
     imputer = SimpleImputer(missing_values=code, add_indicator=True)
 
-    assert_served_as_its_own(client, make_pipeline(imputer, LogisticRegression()), sample, rows)
+    # It takes no nulls, so it can't follow a champion whose callers have some.
+    assert_served_as_its_own(client, make_pipeline(imputer, LogisticRegression()), sample, rows, f"coded_{first}")
 
 
 def test_a_naive_bayes_that_has_its_own_threshold_is_refused() -> None:
@@ -246,11 +247,10 @@ def assert_served_as_its_own(
     rows: pd.DataFrame = ROWS,
     *,
     accept_refusals: bool = False,
-    **options: Any,
-) -> None:
+    **options: Any, name: str = "served") -> None:
     version = register(client, model.fit(sample, LABELS, **options), sample)
-    client.record("served", version, "review", passed=True)
-    client.promote("served", version, accept_refusals=accept_refusals, reason="each test has rows of its own")
+    client.record(name, version, "review", passed=True)
+    client.promote(name, version, accept_refusals=accept_refusals, reason="each test has rows of its own")
 
     answer = client.post(
         "/v2/models/served/infer", {"inputs": [{"name": "entity", "data": list(rows.index)}]}
