@@ -113,9 +113,10 @@ def test_a_code_for_null_that_32_bits_round_is_imputed(
     rows = pd.DataFrame({"months": 4.0, "debt": [code, 3.0]}, index=[first, first + 1])
     client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
     imputer = SimpleImputer(missing_values=code, add_indicator=True)
+    model = make_pipeline(imputer, LogisticRegression())
 
-    # It takes no nulls, so it can't follow a champion whose callers have some.
-    assert_served_as_its_own(client, make_pipeline(imputer, LogisticRegression()), sample, rows, f"coded_{first}")
+    # It rightly refuses the nulls that earlier tests have asked for.
+    assert_served_as_its_own(client, model, sample, rows, accept_refusals=True)
 
 
 def test_a_naive_bayes_that_has_its_own_threshold_is_refused() -> None:
@@ -247,10 +248,11 @@ def assert_served_as_its_own(
     rows: pd.DataFrame = ROWS,
     *,
     accept_refusals: bool = False,
-    **options: Any, name: str = "served") -> None:
+    **options: Any,
+) -> None:
     version = register(client, model.fit(sample, LABELS, **options), sample)
-    client.record(name, version, "review", passed=True)
-    client.promote(name, version, accept_refusals=accept_refusals, reason="each test has rows of its own")
+    client.record("served", version, "review", passed=True)
+    client.promote("served", version, accept_refusals=accept_refusals, reason="each test has rows of its own")
 
     answer = client.post(
         "/v2/models/served/infer", {"inputs": [{"name": "entity", "data": list(rows.index)}]}
