@@ -43,7 +43,7 @@ final class Appender {
   private final RowRun run = new RowRun();
   private final MemoryBudget budget;
   private final Tables allTables;
-  private long dictionaryBytes;
+  private long lookUpBytes;
 
   // The sums of what the memory tables say of themselves.
   private long tailBytes;
@@ -58,7 +58,7 @@ final class Appender {
     this.budget = budget;
     allTables = tables;
     List<StringDictionary> saved = tables.dictionaries();
-    saved.forEach(dictionary -> chargeDictionaries(dictionary.bytes()));
+    saved.forEach(dictionary -> chargeLookUps(dictionary.bytes()));
     saved.forEach(dictionary -> furnishAndCharge(dictionary, dictionary.bytes()));
   }
 
@@ -184,18 +184,19 @@ final class Appender {
     if (budget.haveDictionariesRoom()) {
       dictionary.furnish();
     }
-    chargeDictionaries(dictionary.bytes() - before);
+    chargeLookUps(dictionary.bytes() - before);
   }
 
-  private void chargeDictionaries(long more) {
+  /** Counts heap for dictionaries, and for whatever else no save frees. */
+  void chargeLookUps(long more) {
     if (more != 0) {
-      dictionaryBytes += more;
+      lookUpBytes += more;
       budget.dictionariesGrew(more);
     }
   }
 
   void close() {
-    chargeDictionaries(-dictionaryBytes);
+    chargeLookUps(-lookUpBytes);
   }
 
   private void addText(Texts texts, int row, int column, int place, MemTable memory) {

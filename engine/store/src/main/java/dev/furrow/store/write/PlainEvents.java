@@ -19,13 +19,15 @@ import dev.furrow.store.read.RecentVersions;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.StoreTable;
 import dev.furrow.store.table.Tables;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,12 +82,12 @@ final class PlainEvents {
    */
   RowBatch settle(StoreTable table, ShardWrite entry, long acceptedAt) {
     RowBatch rows = entry.rows();
-    if (!rows.hasProvenances()
-        || IntStream.range(0, rows.size()).allMatch(row -> recordOf(rows, row) == null)) {
+    if (!hasRecords(rows)) {
       return rows;
     }
-    long mixedUntil =
-        routings.computeIfAbsent(table.id(), _ -> new Routing(table)).admit(entry, acceptedAt);
+    Routing routing = routings.computeIfAbsent(table.id(), _ -> new Routing(table));
+    long bytesBefore = routing.bytes();
+    routing.admit(entry, acceptedAt);
     Part[] doubts = table.companion(Companion.DOUBTED).parts();
     Map<Place, Map<RowId, Event>> events = new HashMap<>();
     long from = Times.NEVER;
@@ -93,7 +95,7 @@ final class PlainEvents {
       if (recordOf(rows, row) instanceof Provenance record) {
         long rivalsFrom = rivalsAcceptedFrom(record, acceptedAt);
         from = Math.min(from, rivalsFrom);
-        if ((rivalsFrom <= mixedUntil && !record.isPosted())
+        if ((routing.mayHaveRivals(rows, row, rivalsFrom) && !record.isPosted())
             || record.isOutOfTurn()
             || record.isPartial()
             || overlap(doubts, rows.eventTime(row))) {
@@ -104,6 +106,7 @@ final class PlainEvents {
         }
       }
     }
+    appender.chargeLookUps(routing.bytes() - bytesBefore);
     if (events.isEmpty()) {
       return postmarked(rows, acceptedAt);
     }
@@ -144,8 +147,13 @@ final class PlainEvents {
 
   private static RowBatch judge(NotedWrite write, Map<Place, Map<RowId, Event>> events) {
     RowBatch rows = write.rows;
-    RowBatch.Builder kept = new RowBatch.Builder(rows.types(), rows.size());
+    LongSet times = new LongOpenHashSet();
+    events.keySet().forEach(place -> times.add(place.time()));
+    BitSet overtaken = new BitSet();
     for (int row = 0; row < rows.size(); row++) {
+      if (!times.contains(rows.eventTime(row))) {
+        continue;
+      }
       Place place = new Place(rows.entity(row), rows.eventTime(row));
       if (recordOf(rows, row) instanceof Provenance record
           && events.getOrDefault(place, Map.of()).get(RowId.of(rows, row)) instanceof Event event) {
@@ -160,6 +168,7 @@ final class PlainEvents {
           event.isInDoubt = false;
         } else if (verdict != Verdict.NEWEST && !write.repeats(row, event.lastRow, from)) {
           if (verdict == Verdict.OVERTAKEN) {
+            overtaken.set(row);
             continue;
           }
           write.doubt(row, place.time());
@@ -167,9 +176,25 @@ final class PlainEvents {
         }
         event.lastRow = row;
       }
+    }
+    if (overtaken.isEmpty()) {
+      return rows;
+    }
+    RowBatch.Builder kept = new RowBatch.Builder(rows.types(), rows.size());
+    for (int row = overtaken.nextClearBit(0); row < rows.size(); ) {
       kept.add(rows, row);
+      row = overtaken.nextClearBit(row + 1);
     }
     return kept.build();
+  }
+
+  private static boolean hasRecords(RowBatch rows) {
+    for (int row = 0; rows.hasProvenances() && row < rows.size(); row++) {
+      if (recordOf(rows, row) != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static RowBatch postmarked(RowBatch rows, long acceptedAt) {

@@ -12,11 +12,12 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.table.StoreTable;
 import java.util.EnumMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows since when each of a source's entities has had all its events from one partition. A record
- * that keeps to that has no rival, and needs no look-up. This only saves work, so copies may
- * differ.
+ * that keeps to that has no rival, and needs no look-up. Nor does one whose entity has had no row
+ * of its time since it was written. This only saves work, so copies may differ.
  */
 final class Routing {
   private enum Partitioner {
@@ -37,13 +38,19 @@ final class Routing {
   private int partitions = 1;
   private long lastAcceptedAt;
 
+  /** No record that was written later has a rival in another partition. */
+  private long mixedUntil;
+
+  /** Null until the rows have followed neither partitioner. */
+  private @Nullable RecentPlaces places;
+
   Routing(StoreTable table) {
     lastAcceptedAt =
         table.streamedParts().stream().mapToLong(Part::maxAccepted).max().orElse(Times.BEGINNING);
   }
 
-  /** Takes a write in. Only its records that were written by the time returned can have rivals. */
-  long admit(ShardWrite write, long acceptedAt) {
+  /** Takes a write in. Each of its records must then be {@linkplain #mayHaveRivals asked about}. */
+  void admit(ShardWrite write, long acceptedAt) {
     int count =
         write.marks().stream()
             .filter(LaneMark::hasOffsets)
@@ -58,9 +65,24 @@ final class Routing {
       keptSince.put(rule, since);
       least = Math.min(least, since);
     }
+    if (places == null && least == acceptedAt) {
+      places = new RecentPlaces(lastAcceptedAt, acceptedAt);
+    }
     partitions = count;
     lastAcceptedAt = acceptedAt;
-    return least;
+    mixedUntil = least;
+  }
+
+  /** Whether another partition may have had a row of this one's entity and time, from a time on. */
+  boolean mayHaveRivals(RowBatch rows, int row, long acceptedFrom) {
+    boolean mayShareItsPlace =
+        places == null
+            || places.add(rows.entityHash(row), rows.eventTime(row), lastAcceptedAt, acceptedFrom);
+    return mayShareItsPlace && acceptedFrom <= mixedUntil;
+  }
+
+  long bytes() {
+    return places == null ? 0 : places.bytes();
   }
 
   private static boolean follows(Partitioner rule, RowBatch rows, int count) {
