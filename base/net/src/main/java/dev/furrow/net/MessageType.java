@@ -87,6 +87,8 @@ public enum MessageType {
   READ_SHARED_FILE(97, Lane.BULK),
   LIST_SHARED_FILES(98, Lane.BULK),
   BUILD_SUMMARIES(99, Lane.BULK),
+  /** To a round's builder, from level 6 on: do you have these rows? */
+  COMPARE_ROWS(100, Lane.BULK),
 
   // The archive, purges and crashes
   FETCH_FOR_MODEL(105, Lane.DATA),

@@ -12,6 +12,7 @@ import dev.furrow.features.fold.Summariser;
 import dev.furrow.features.fold.SummaryPlan;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.Rounds;
+import dev.furrow.store.RowComparison;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
@@ -141,12 +142,17 @@ public final class Summaries {
    * @param until they serve reads from {@code asOf} up to this time
    */
   public void write(ShardStore store, long asOf, long until) {
-    var _ = takeOrWrite(store, asOf, until, List.of(), store.files());
+    var _ = takeOrWrite(store, asOf, until, List.of(), store.files(), store.files());
   }
 
   /** The same, taking those that another copy offers if they pass a check. Returns how many did. */
   public int takeOrWrite(
-      ShardStore store, long asOf, long until, List<SummaryOffer> offers, FileSet.Source source) {
+      ShardStore store,
+      long asOf,
+      long until,
+      List<SummaryOffer> offers,
+      FileSet.Source source,
+      RowComparison.Peer builder) {
     List<TimeRange> serves = stretches(asOf, until);
     Map<Integer, SummaryPlan> plans = plansFor(store);
     store.dropSummariesExcept(plans.keySet());
@@ -156,7 +162,7 @@ public final class Summaries {
       if (plans.get(tableId) instanceof SummaryPlan plan) {
         SummaryWriter.Order order = plan.order(asOf, serves, null);
         try {
-          fill(store.files().receive(offer, order, source), store, tableId, plan, order);
+          fill(store.files().receive(offer, order, source, builder), store, tableId, plan, order);
           plans.remove(tableId);
           taken++;
         } catch (FurrowException | UncheckedIOException e) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.store.FileSet;
+import dev.furrow.store.RowComparison;
 import dev.furrow.store.SummaryOffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -38,6 +40,7 @@ class SharedSummariesTest {
   @TempDir private Path root;
   @AutoClose private Shard builder;
   @AutoClose private Shard copy;
+  private final List<RowComparison.Answer> answers = new ArrayList<>();
 
   @BeforeEach
   void open() {
@@ -53,6 +56,26 @@ class SharedSummariesTest {
     fill(copy, 1, "shop");
     assertThat(take(builder.store.files())).isEqualTo(1);
     copy.restart();
+    assertServes(1, "shop");
+  }
+
+  @Test
+  void readsNoRowToCompareTheSameFilesThoughOnlyTheBuilderHasMergedThem() {
+    builder.close();
+    builder = new Shard(root.resolve("builder with files of the usual size"));
+    builder.define(VIEWS);
+    fill(builder, 1, "shop");
+    builder.flush();
+    fill(copy, 1, "shop", /* flushes= */ false);
+    copy.flush();
+    builder.stream("events", event(7, 0, 1, "shop"));
+    copy.stream("events", event(7, 0, 1, "shop"));
+    builder.flush();
+    builder.store.compact().join();
+
+    assertThat(take(builder.store.files())).isEqualTo(1);
+    assertThat(answers.getLast().matched()).hasSize(2);
+    assertThat(answers.getLast().digestOfRest()).isZero();
     assertServes(1, "shop");
   }
 
@@ -106,10 +129,11 @@ class SharedSummariesTest {
     builder.summaries.write(builder.store, asOf, until);
     SummaryOffer made = builder.store.files().offers(asOf).getFirst();
     List<byte[]> sample = List.of(EntityKey.of(1).bytes());
-    var offer = new SummaryOffer(made.files(), asOf, made.rowDigest(), made.purged(), sample);
+    var offer = new SummaryOffer(made.files(), asOf, made.purged(), sample);
 
     var _ =
-        copy.summaries.takeOrWrite(copy.store, asOf, until, List.of(offer), builder.store.files());
+        copy.summaries.takeOrWrite(
+            copy.store, asOf, until, List.of(offer), builder.store.files(), builder.store.files());
 
     assertThat(Shard.shown(copy.readWaiting(copy.plan("spend@v1:total"), 0)))
         .containsExactly("2001");
@@ -124,6 +148,11 @@ class SharedSummariesTest {
     assertThat(take(builder.store.files())).isZero();
   }
 
+  private RowComparison.Answer compare(RowComparison asked) {
+    answers.add(builder.store.files().compare(asked));
+    return answers.getLast();
+  }
+
   private int take(FileSet.Source source) {
     long asOf = builder.now();
     builder.flush();
@@ -131,7 +160,9 @@ class SharedSummariesTest {
     builder.summaries.write(builder.store, asOf, asOf + 7 * Times.HOUR);
     List<SummaryOffer> offers = builder.store.files().offers(asOf);
     assertThat(offers).hasSize(1);
-    int taken = copy.summaries.takeOrWrite(copy.store, asOf, asOf + 7 * Times.HOUR, offers, source);
+    int taken =
+        copy.summaries.takeOrWrite(
+            copy.store, asOf, asOf + 7 * Times.HOUR, offers, source, this::compare);
     assertThat(root.resolve("copy").toFile().list()).noneMatch(name -> name.endsWith("-draft"));
     return taken;
   }
@@ -148,6 +179,10 @@ class SharedSummariesTest {
 
   /** Only the copy flushes on the way. */
   private void fill(Shard shard, int amount, String shop) {
+    fill(shard, amount, shop, shard.equals(copy));
+  }
+
+  private void fill(Shard shard, int amount, String shop, boolean flushes) {
     for (int part = 0; part < 2; part++) {
       int first = part;
       shard.stream(
@@ -155,7 +190,7 @@ class SharedSummariesTest {
           IntStream.range(0, 1_000 * BORROWERS)
               .mapToObj(i -> event(i % BORROWERS, first + 2 * (i / BORROWERS), amount, shop))
               .collect(Collectors.joining("\n")));
-      if (shard.equals(copy)) {
+      if (flushes) {
         shard.flush();
       }
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
  * The files that the copies of a shard share. Taking another copy's changes no row, and no write or
  * read waits for it.
  */
-public interface StoreFiles extends FileSet.Source {
+public interface StoreFiles extends FileSet.Source, RowComparison.Peer {
   /**
    * The streamed runs of periods that have ended, and the published loads, unless they are merging.
    */
@@ -36,5 +36,9 @@ public interface StoreFiles extends FileSet.Source {
    * Fetches another copy's summaries in place of {@link ShardStore#summarise}. The writer visits
    * only the sample, and throws at a record that the offer has otherwise.
    */
-  SummaryWriter receive(SummaryOffer offer, SummaryWriter.Order order, FileSet.Source source);
+  SummaryWriter receive(
+      SummaryOffer offer,
+      SummaryWriter.Order order,
+      FileSet.Source source,
+      RowComparison.Peer builder);
 }

@@ -249,7 +249,7 @@ public final class Segments {
           writer,
           isStreamed && !isClosed,
           keptOf(table, parts));
-      Run run = openNew(table, writer.finish());
+      Run run = new Run(openNew(table, writer.finish()).files(), parts);
       upkeep.countSettled(writer.settledRows());
       return run;
     } catch (IOException | RuntimeException e) {

@@ -448,7 +448,8 @@ public final class LongReads {
         sight)[0];
   }
 
-  private boolean isWhollyAccepted(Run run, Sight sight) {
+  /** Whether a sight has every row of a run. */
+  public boolean isWhollyAccepted(Run run, Sight sight) {
     LoadIndex loads = table.loads(sight.loads());
     return run.isStreamed()
         ? run.maxAccepted() <= sight.acceptedBy()

@@ -1,6 +1,7 @@
 package dev.furrow.store.segment;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.store.RowComparison.Print;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Buffer;
@@ -28,12 +29,22 @@ public final class Run implements Part {
   private final long[] loadIds;
   private final boolean isArchived;
 
+  private final @Nullable Print print;
+
   private volatile @Nullable Long rowDigest;
 
   /**
    * @param files in hash order
    */
   public Run(List<SegmentFile> files) {
+    this(files, List.of());
+  }
+
+  /**
+   * @param sources the parts whose rows it has, or none if they are not known
+   */
+  public Run(List<SegmentFile> files, List<? extends Part> sources) {
+    print = printOf(files, sources);
     this.files = List.copyOf(files);
     info = RunInfo.of(files.stream().map(SegmentFile::info).toList());
     first = files.getFirst();
@@ -44,6 +55,29 @@ public final class Run implements Part {
     minAccepted = info.accepted().min();
     maxAccepted = info.accepted().max();
     loadIds = info.loadIds().stream().mapToLong(Long::longValue).toArray();
+  }
+
+  private static @Nullable Print printOf(List<SegmentFile> files, List<? extends Part> sources) {
+    long hash = 0;
+    for (SegmentFile file : files) {
+      if (file.info().sha256().isEmpty()) {
+        return null;
+      }
+      hash += Long.parseUnsignedLong(file.info().sha256(), 0, 16, 16);
+    }
+    long origin = 0;
+    for (Part source : sources) {
+      if (!(source instanceof Run run && run.print instanceof Print known)) {
+        return new Print(hash, hash);
+      }
+      origin += known.origin();
+    }
+    return new Print(hash, sources.isEmpty() ? hash : origin);
+  }
+
+  /** Null if its files are from before release 0.4.0, and so have no SHA-256. */
+  public @Nullable Print print() {
+    return print;
   }
 
   public RunInfo info() {

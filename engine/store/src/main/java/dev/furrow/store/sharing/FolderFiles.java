@@ -6,6 +6,7 @@ import dev.furrow.core.Times;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.ListedRun;
 import dev.furrow.store.Loads;
+import dev.furrow.store.RowComparison;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreFiles;
@@ -22,6 +23,7 @@ import dev.furrow.store.manifest.Segments;
 import dev.furrow.store.read.LongReads;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.summary.Inspection;
+import dev.furrow.store.summary.SummarisedRuns;
 import dev.furrow.store.summary.SummaryShelf;
 import dev.furrow.store.table.StoreTable;
 import dev.furrow.store.table.Tables;
@@ -181,8 +183,19 @@ public final class FolderFiles implements StoreFiles {
   }
 
   @Override
+  public RowComparison.Answer compare(RowComparison asked) {
+    StoreTable table = tables.get(asked.tableId());
+    try (var runs = new SummarisedRuns(table, asked.from(), asked.asOf(), loads, health)) {
+      return runs.answer(asked.runs());
+    }
+  }
+
+  @Override
   public SummaryWriter receive(
-      SummaryOffer offer, SummaryWriter.Order order, FileSet.Source source) {
+      SummaryOffer offer,
+      SummaryWriter.Order order,
+      FileSet.Source source,
+      RowComparison.Peer builder) {
     StoreTable table = tables.get(offer.files().tableId());
     if (order.asOf() > segments.flushedTime()) {
       throw FurrowException.refused(
@@ -194,7 +207,7 @@ public final class FolderFiles implements StoreFiles {
     prepareFor(offer.files());
     Inspection inspection = new Inspection(summaries, table, order, loads, health, offer.sample());
     try {
-      inspection.fetch(offer, source);
+      inspection.fetch(offer, source, builder);
       return inspection;
     } catch (RuntimeException e) {
       inspection.close();

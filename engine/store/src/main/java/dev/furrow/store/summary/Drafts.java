@@ -106,8 +106,7 @@ public final class Drafts extends RecordMaker {
         List<byte[]> checked =
             sample.stream().limit(Math.ceilDiv(records, ENTITIES_PER_SAMPLE)).toList();
         shelf.offer(
-            new SummaryOffer(files, order.asOf(), rowDigest(), purged, checked),
-            List.copyOf(drafts.keySet()));
+            new SummaryOffer(files, order.asOf(), purged, checked), List.copyOf(drafts.keySet()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -6,6 +6,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.Loads;
+import dev.furrow.store.RowComparison;
 import dev.furrow.store.SummaryOffer;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.bytes.Buffer;
@@ -50,8 +51,8 @@ public final class Inspection extends RecordMaker {
   }
 
   /** Call it first. It throws unless the files are what the order asks for. */
-  public void fetch(SummaryOffer offer, FileSet.Source source) {
-    require(offer.rowDigest() instanceof Long theirs && theirs == rowDigest(), "is of other rows");
+  public void fetch(SummaryOffer offer, FileSet.Source source, RowComparison.Peer builder) {
+    require(pinned.areSameAs(builder), "is of other rows");
     try {
       for (FileSet.File file : offer.files().files()) {
         drafts.add(shelf.newDraft(table.id()));

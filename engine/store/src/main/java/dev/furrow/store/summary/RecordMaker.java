@@ -9,11 +9,8 @@ import dev.furrow.store.Summary;
 import dev.furrow.store.SummaryWriter;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
-import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.Health;
-import dev.furrow.store.read.LongReads;
-import dev.furrow.store.segment.Run;
 import dev.furrow.store.table.BackdatedLoads;
 import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.StoreTable;
@@ -28,7 +25,7 @@ abstract class RecordMaker implements SummaryWriter {
   final StoreTable table;
   final Order order;
   final Health health;
-  final StoreTable.Pinned pinned;
+  final SummarisedRuns pinned;
 
   private final Loads realLoads;
   private final Sight sight;
@@ -51,22 +48,12 @@ abstract class RecordMaker implements SummaryWriter {
     sight = Sight.at(order.asOf(), counted).withoutEchoes();
     this.loads = table.loads(counted);
     kept = new EdgeRows(order.fields(), table.dictionaries());
-    pinned = table.pin(health, part -> part.maxTime() >= order.from() && isSummarised(part));
-  }
-
-  /** Reverted loads and hidden rows count too, since the horizon must lie after every row. */
-  private boolean isSummarised(Part part) {
-    return part instanceof Run && (!part.isStreamed() || part.minAccepted() <= order.asOf());
+    pinned = new SummarisedRuns(table, order.from(), order.asOf(), loads, health);
   }
 
   @Override
   public Sight sight() {
     return sight;
-  }
-
-  /** Of whole runs, each of which is read for it only once. */
-  final long rowDigest() {
-    return new LongReads(table, health).digest(pinned.parts(), Sight.at(order.asOf(), realLoads));
   }
 
   /** Starts on an entity, given its blocks in the pinned runs. Returns whether it gets records. */

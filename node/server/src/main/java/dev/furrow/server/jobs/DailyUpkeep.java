@@ -2,6 +2,7 @@ package dev.furrow.server.jobs;
 
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.features.Checkpoints;
 import dev.furrow.features.Evaluator;
@@ -108,6 +109,7 @@ public final class DailyUpkeep implements AutoCloseable {
             transport,
             shards,
             peers,
+            checking,
             (shard, store, due) -> endRound(shard, store, due, SummaryBuilders.Offers.NONE));
     schedule = new Periodic("daily-upkeep", PAUSE, () -> tendAll(Urgency.WHEN_RESTED));
   }
@@ -158,7 +160,7 @@ public final class DailyUpkeep implements AutoCloseable {
     CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
     if (mayWork(store, urgency) && closedAt(store) < due) {
       round =
-          (summaries.areWanted(store)
+          (summaries.areWanted(store) && timeline.catalog().cluster().level().isAtLeast(Level.V0_6)
                   ? builders.offersFor(shard, due)
                   : CompletableFuture.completedFuture(SummaryBuilders.Offers.NONE))
               .thenCompose(offers -> endRound(shard, store, due, offers));
@@ -195,7 +197,8 @@ public final class DailyUpkeep implements AutoCloseable {
                   var _ = closeRuns(store);
                   long until = Rounds.of(shard).servedUntil(due);
                   fetchedSummaries.increment(
-                      summaries.takeOrWrite(store, due, until, offers.all(), offers.source()));
+                      summaries.takeOrWrite(
+                          store, due, until, offers.all(), offers.source(), offers.builder()));
                   return due;
                 });
           }

@@ -102,7 +102,7 @@ public final class PeerFiles implements AutoCloseable {
     return FileDigests.combined(runs.stream().map(ListedRun::toString));
   }
 
-  private StoreFiles filesOf(int shard) {
+  StoreFiles filesOf(int shard) {
     if (shards.local(shard) instanceof ShardStore store) {
       return store.files();
     }
@@ -131,7 +131,7 @@ public final class PeerFiles implements AutoCloseable {
             call(
                 node,
                 MessageType.READ_SHARED_FILE,
-                new Bytes.Writer().varint(shard).string(sha256).varint(offset)));
+                new Bytes.Writer().varint(shard).string(sha256).varint(offset).toArray()));
   }
 
   /** The files of the shard's other live members. */
@@ -142,11 +142,10 @@ public final class PeerFiles implements AutoCloseable {
         .toList();
   }
 
-  CompletableFuture<byte[]> call(String node, MessageType type, Bytes.Writer body) {
+  CompletableFuture<byte[]> call(String node, MessageType type, byte[] body) {
     return Futures.attempt(
         () ->
-            transport.call(
-                Addresses.of(timeline.catalog().node(node)), type, body.toArray(), CALL_TIMEOUT));
+            transport.call(Addresses.of(timeline.catalog().node(node)), type, body, CALL_TIMEOUT));
   }
 
   /** In order of name. */
@@ -205,7 +204,7 @@ public final class PeerFiles implements AutoCloseable {
     return call(
             node,
             MessageType.LIST_SHARED_FILES,
-            new Bytes.Writer().varint(shard).string(digestOf(own)))
+            new Bytes.Writer().varint(shard).string(digestOf(own)).toArray())
         .thenApplyAsync(
             reply -> reply.length == 0 ? own : List.of(Json.read(reply, ListedRun[].class)),
             Thread::startVirtualThread)

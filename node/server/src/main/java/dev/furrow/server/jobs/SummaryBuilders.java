@@ -2,19 +2,23 @@ package dev.furrow.server.jobs;
 
 import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.replication.Shards;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.Rounds;
+import dev.furrow.store.RowComparison;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.SummaryOffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +40,10 @@ final class SummaryBuilders {
   private static final int MOST_ASKS = 30 * 60 / ANSWER_WITHIN_SECONDS;
 
   /** What a builder has written, and where. */
-  record Offers(List<SummaryOffer> all, FileSet.Source source) {
-    static final Offers NONE = new Offers(List.of(), (_, _) -> Transport.EMPTY);
+  record Offers(List<SummaryOffer> all, FileSet.Source source, RowComparison.Peer builder) {
+    static final Offers NONE =
+        new Offers(
+            List.of(), (_, _) -> Transport.EMPTY, _ -> new RowComparison.Answer(Set.of(), 0));
   }
 
   /** Ends a round of this node's copy with summaries of its own, unless it has ended. */
@@ -47,16 +53,26 @@ final class SummaryBuilders {
 
   private record Round(int shard, long due) {}
 
+  private record Question(int shard, RowComparison rows) {}
+
   private final Shards shards;
   private final PeerFiles peers;
   private final Builder builder;
   private final Map<Round, CompletableFuture<Void>> underWay = new ConcurrentHashMap<>();
+  private final Executor checking;
+  private final Map<Question, CompletableFuture<byte[]>> comparing = new ConcurrentHashMap<>();
 
-  SummaryBuilders(Transport transport, Shards shards, PeerFiles peers, Builder builder) {
+  /**
+   * @param checking threads that never wait for a peer
+   */
+  SummaryBuilders(
+      Transport transport, Shards shards, PeerFiles peers, Executor checking, Builder builder) {
+    this.checking = checking;
     this.shards = shards;
     this.peers = peers;
     this.builder = builder;
     transport.on(MessageType.BUILD_SUMMARIES, (_, body) -> buildHere(new Bytes.Reader(body)));
+    transport.on(MessageType.COMPARE_ROWS, (_, body) -> compareHere(body));
   }
 
   /** Never fails, and has no offers if this copy is to write its own. */
@@ -66,7 +82,17 @@ final class SummaryBuilders {
       return CompletableFuture.completedFuture(Offers.NONE);
     }
     String node = members.get(Math.floorMod(shard + due / Rounds.LENGTH, members.size()));
-    return ask(node, new Round(shard, due), peers.isSelf(node) ? 0 : MOST_ASKS)
+    if (peers.isSelf(node)) {
+      return CompletableFuture.completedFuture(Offers.NONE);
+    }
+    byte[] round = new Bytes.Writer().varint(shard).int64(due).toArray();
+    return ask(node, MessageType.BUILD_SUMMARIES, round, MOST_ASKS)
+        .thenApply(
+            reply ->
+                new Offers(
+                    List.of(Json.read(reply, SummaryOffer[].class)),
+                    peers.at(node, shard),
+                    rows -> compareAt(node, new Question(shard, rows))))
         .exceptionally(
             failure -> {
               LOG.info(
@@ -78,27 +104,39 @@ final class SummaryBuilders {
             });
   }
 
-  private CompletableFuture<Offers> ask(String node, Round round, int asksLeft) {
+  private RowComparison.Answer compareAt(String node, Question question) {
+    byte[] reply =
+        Futures.await(ask(node, MessageType.COMPARE_ROWS, Json.bytes(question), MOST_ASKS));
+    return Json.read(reply, RowComparison.Answer.class);
+  }
+
+  /** An empty answer means that the node is still at work. */
+  private CompletableFuture<byte[]> ask(String node, MessageType type, byte[] body, int asksLeft) {
     if (asksLeft == 0) {
-      return CompletableFuture.completedFuture(Offers.NONE);
+      return CompletableFuture.failedFuture(FurrowException.unavailable("it took too long"));
     }
     return peers
-        .call(
-            node,
-            MessageType.BUILD_SUMMARIES,
-            new Bytes.Writer().varint(round.shard()).int64(round.due()))
+        .call(node, type, body)
         .thenComposeAsync(
             reply ->
                 reply.length == 0
-                    ? ask(node, round, asksLeft - 1)
-                    : CompletableFuture.completedFuture(
-                        new Offers(
-                            List.of(Json.read(reply, SummaryOffer[].class)),
-                            peers.at(node, round.shard()))),
+                    ? ask(node, type, body, asksLeft - 1)
+                    : CompletableFuture.completedFuture(reply),
             Thread::startVirtualThread);
   }
 
-  /** An empty answer means that it is still at work. */
+  private CompletableFuture<byte[]> compareHere(byte[] body) {
+    comparing.values().removeIf(CompletableFuture::isDone);
+    return comparing
+        .computeIfAbsent(
+            Json.read(body, Question.class),
+            asked ->
+                CompletableFuture.supplyAsync(
+                    () -> Json.bytes(peers.filesOf(asked.shard()).compare(asked.rows())), checking))
+        .copy()
+        .completeOnTimeout(Transport.EMPTY, ANSWER_WITHIN_SECONDS, TimeUnit.SECONDS);
+  }
+
   private CompletableFuture<byte[]> buildHere(Bytes.Reader in) {
     Round round = new Round(in.count(), in.int64());
     underWay.values().removeIf(CompletableFuture::isDone);
