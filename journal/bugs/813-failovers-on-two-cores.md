@@ -25,7 +25,7 @@ A node that is told to stop now reads its topics until just before it hangs up, 
 **Failed attempts,** one or two runs each: short time slices for the registry's threads, nice 7 for the HTTP loops, 16 carriers, more and earlier compiling, compiling in the foreground,
 no verification of classes, and a tick of 100 ms. Left to try: one candidate at a time when members answer each other slowly, and class archives for local nodes.
 
-**Tests.** `ShortMixTest` on two cores, and `WritesFirstTest`.
+**Tests.** `ShortMixTest` on two cores. The governor has since taken over the holding of reads.
 
 **Cost.** On a starved node reads take 0.5 s longer. That includes the checker's own, so its first fault comes 2 to 7 s into the load, where it came after 2 to 3.
 A node that is cut off answers from its own copy for 3 s instead of 1, within the 5 s that are promised. While most shards take over 0.2 s for a write, a topic's events wait up to 0.3 s more.

@@ -19,6 +19,7 @@ class Door(HTTPServer):
         self.timeouts: list[str | None] = []
         self.delay = 0.0
         self.shut = False
+        self.sheds = False
 
 
 class Doorman(BaseHTTPRequestHandler):
@@ -30,11 +31,15 @@ class Doorman(BaseHTTPRequestHandler):
         time.sleep(self.server.delay)
         if self.server.shut:
             answer = httpx.Response(503, json={"error": {"code": "unavailable", "message": "shut"}})
+        elif self.server.sheds:
+            error = {"error": {"code": "overloaded", "message": "shed"}}
+            answer = httpx.Response(429, json=error, headers={"Furrow-Shed": "true"})
         else:
             answer = self.server.node.post(self.path, headers=dict(self.headers), content=body)
         self.send_response(answer.status_code)
-        if "Furrow-Retry" in answer.headers:
-            self.send_header("Furrow-Retry", answer.headers["Furrow-Retry"])
+        for name in ("Furrow-Retry", "Furrow-Shed"):
+            if name in answer.headers:
+                self.send_header(name, answer.headers[name])
         self.end_headers()
         self.wfile.write(answer.content)
 
@@ -102,6 +107,22 @@ def test_a_long_job_is_waited_for_longer_than_a_usual_call(caller: furrow.Client
     caller.post("/v1/nightly", {})
 
     assert {timeout for door in doors for timeout in door.timeouts} == {str(12 * 3_600_000)}
+
+
+def test_nodes_that_shed_get_few_scores_until_they_answer_again(
+    caller: furrow.Client, doors: list[Door]
+) -> None:
+    for door in doors:
+        door.sheds = True
+    began = time.monotonic()
+
+    assert {refusal(caller, "current") for _ in range(1_000)} == {"overloaded"}
+    assert sum(len(door.timeouts) for door in doors) < 110 + 100 * (time.monotonic() - began)
+
+    for door in doors:
+        door.sheds = False
+    time.sleep(1)
+    assert {refusal(caller, "current") for _ in range(20)} == {None}
 
 
 def test_retries_keep_within_a_budget(caller: furrow.Client, doors: list[Door]) -> None:

@@ -18,7 +18,7 @@ from urllib.parse import quote
 import httpx
 
 from furrow._encoding import dumps, loads
-from furrow._steering import RetryBudget, Rotation
+from furrow._steering import RetryBudget, Rotation, Throttle
 from furrow.errors import FurrowError
 from furrow.results import Json
 
@@ -70,6 +70,7 @@ class _PerProcess:
         self.pid = os.getpid()
         self.nodes = Rotation([url.rstrip("/") for url in urls])
         self.budget = RetryBudget()
+        self.throttles = {url: Throttle() for url in self.nodes.in_order()}
         self.heard_at: dict[str, float] = {}
         self.http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"},
@@ -281,6 +282,7 @@ class Connection:
         untrusted: set[str] = set()
         pause = _PAUSE_SECONDS
         free = True
+        overloaded = False
         retries_paid = 0
         own = self._own()
         own.budget.earn()
@@ -289,6 +291,13 @@ class Connection:
                 if not lookup and own.is_frozen(url, _PROBE_SECONDS * pause / _PAUSE_SECONDS):
                     failures.append(FurrowError("unavailable", f"{url} did not answer a probe"))
                     own.nodes.leave(url)
+                    continue
+                throttle = own.throttles[url]
+                # A node that sheds gets no call that another has refused or held back.
+                if lookup and (throttle.is_on() if overloaded else not throttle.take()):
+                    held_back = f"{url} gets more requests than it can answer, so this one was not sent"
+                    failures.insert(0, FurrowError("overloaded", held_back))
+                    overloaded = True
                     continue
                 if not free:
                     if not own.budget.spend(lookup=lookup):
@@ -311,6 +320,9 @@ class Connection:
                     free = pause == _PAUSE_SECONDS
                     continue
                 own.heard_at[url] = time.monotonic()
+                if lookup:
+                    throttle.note(was_shed="Furrow-Shed" in response.headers)
+                    overloaded |= "Furrow-Shed" in response.headers
                 if response.is_success:
                     own.budget.refund(retries_paid)
                     if lookup:
@@ -326,7 +338,7 @@ class Connection:
                 if same_on_every_node:
                     break
                 own.nodes.leave(url)
-            if time.monotonic() >= deadline or untrusted.issuperset(own.nodes.in_order()):
+            if overloaded or time.monotonic() >= deadline or untrusted.issuperset(own.nodes.in_order()):
                 raise _most_telling(failures)
             time.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)

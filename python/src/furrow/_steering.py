@@ -3,12 +3,16 @@
 import math
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 _RETRIES_PER_CALL = 0.05
 _RESERVE = 60
 _KEPT_FROM_LOOKUPS = 10
 _MEMORY_SECONDS = 10
+_EARNED_PER_ANSWER = 1.1
+_MOST_TOKENS = 50
+_TOKENS_PER_SECOND = 50
+_THROTTLE_SECONDS = 1
 _LATE_SECONDS = 0.015
 _LATE_ANSWERS_BORNE = 3
 _FORGIVEN_PER_PROMPT_ANSWER = 0.05
@@ -45,6 +49,46 @@ class RetryBudget:
         kept = math.exp((self._drifted_at - now) / _MEMORY_SECONDS)
         self._balance = _RESERVE + (self._balance - _RESERVE) * kept
         self._drifted_at = now
+
+
+class Throttle:
+    """Sends a node that sheds scores little more than it answers, since refusals cost it time too.
+
+    While it is on, each attempt costs a token, and each that the node takes in earns a little more.
+    """
+
+    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
+        self._lock = threading.Lock()
+        self._clock = clock
+        self._off_at = self._filled_at = clock()
+        self._tokens = 0.0
+
+    def is_on(self) -> bool:
+        return self._clock() < self._off_at
+
+    def take(self) -> bool:
+        """Whether an attempt may be sent."""
+        if not self.is_on():
+            return True
+        with self._lock:
+            self._add(0)
+            if self._tokens < 1:
+                return False
+            self._tokens -= 1
+            return True
+
+    def note(self, *, was_shed: bool) -> None:
+        with self._lock:
+            if was_shed:
+                self._add(0 if self.is_on() else _MOST_TOKENS)
+                self._off_at = self._clock() + _THROTTLE_SECONDS
+            else:
+                self._add(_EARNED_PER_ANSWER)
+
+    def _add(self, earned: float) -> None:
+        now = self._clock()
+        self._tokens = min(_MOST_TOKENS, self._tokens + earned + _TOKENS_PER_SECOND * (now - self._filled_at))
+        self._filled_at = now
 
 
 class Rotation:

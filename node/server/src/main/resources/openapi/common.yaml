@@ -123,6 +123,9 @@ components:
             Comes with 429 and 503. `elsewhere` if another node may answer at once. `later` if every node would
             refuse now, as when a stream is stale.
           schema: {enum: [elsewhere, later]}
+        Furrow-Shed:
+          description: Comes with a 429 if the node gets more reads and scores than it can answer. Send it fewer.
+          schema: {enum: ['true']}
       content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
   schemas:
     Error:

@@ -65,6 +65,8 @@ public enum MessageType {
   LOAD_MODEL(67, Lane.CONTROL),
   /** To the registry's leader: make this call for me. */
   CALL_ON_BEHALF(68, Lane.DATA),
+  /** An interactive call whose answer starts with how long its work queued. From level 6. */
+  TIMED_CALL(69, Lane.REQUESTS),
   /** On the calls' own lanes it could wait behind the answers that it is meant to spare. */
   CANCEL_CALL(71, Lane.CONTROL),
   PING_COPY(72, Lane.CONTROL),

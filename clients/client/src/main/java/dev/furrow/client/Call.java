@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.furrow.client.RetryBudget.Purpose;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * rows ends at its first attempt that is left in doubt, and {@link RowWrite} carries on.
  *
  * <p>The {@link RetryBudget} pays for every attempt but the first, unless it leaves a node that is
- * down for one that is not. If it can't, a lookup ends and any other call waits.
+ * down for one that is not. If it can't, a lookup ends and any other call waits. A lookup also
+ * passes over a node whose {@link Throttle} holds it back.
  *
  * <p>A {@linkplain Request#isLongJob long job} with no timeout of its own outlasts the client's, as
  * long as a node that has it answers probes. Another attempt would only start the work over.
@@ -68,6 +70,7 @@ final class Call {
   private @Nullable Future<?> timer;
   private @Nullable Response refusal;
   private @Nullable Endpoint refusedBy;
+  private @Nullable Endpoint heldBackFrom;
   private @Nullable Attempt latest;
   private @Nullable Long firstSetbackAt;
   private int retriesPaid;
@@ -105,6 +108,7 @@ final class Call {
     patience = request.isLookup() ? dispatcher.hedgeAfterNanos() : PROBE_AFTER;
     waitingMayHelp = false;
     setBack = false;
+    heldBackFrom = null;
     wakeAfter(patience, this::onSlow);
     askNext();
   }
@@ -155,6 +159,10 @@ final class Call {
       dispatcher.probeSometimes(untried.get(choice++));
     }
     choice %= untried.size();
+    if (request.isLookup() && request.node() == null && isHeldBackFrom(untried.get(choice))) {
+      holdBackFrom(untried.remove(choice));
+      return;
+    }
     if (latest != null && !mayFollow(latest, untried.get(choice))) {
       if (pending.isEmpty() || (refusal != null && !awaitsAnswer())) {
         waitForBudget();
@@ -165,6 +173,26 @@ final class Call {
     latest = attempt;
     pending.add(attempt);
     loop.pool(attempt.node, request).send(attempt);
+  }
+
+  /** A node that sheds gets only the calls that are its own, or that a dead node has left. */
+  private boolean isHeldBackFrom(Endpoint node) {
+    long now = System.nanoTime();
+    if (heldBackFrom != null) {
+      return node.throttle.isOn(now) || node.avoided();
+    }
+    return (latest == null || latest.node.avoided())
+        ? !node.throttle.take(now)
+        : node.throttle.isOn(now);
+  }
+
+  private void holdBackFrom(Endpoint node) {
+    heldBackFrom = node;
+    if (!untried.isEmpty()) {
+      askNext();
+    } else if (pending.isEmpty()) {
+      giveUp();
+    }
   }
 
   private boolean mayFollow(Attempt previous, Endpoint next) {
@@ -365,6 +393,10 @@ final class Call {
       result.completeExceptionally(outcomeUnknown(String.valueOf(why)));
     } else if (refusal != null) {
       result.complete(refusal);
+    } else if (heldBackFrom != null && latest == null) {
+      String why =
+          heldBackFrom.url + " gets more requests than it can answer, so this one was not sent";
+      Futures.refuse(result, new FurrowException(ErrorCode.OVERLOADED, why));
     } else {
       result.completeExceptionally(FurrowException.unavailable(trouble));
     }
@@ -425,6 +457,11 @@ final class Call {
     @Override
     public void answered(Response response) {
       pending.remove(this);
+      if (response.wasShed()) {
+        node.throttle.shed(System.nanoTime());
+      } else if (request.isLookup()) {
+        node.throttle.answered(System.nanoTime());
+      }
       if (heldInVain(response)) {
         node.lapsed();
       }

@@ -17,6 +17,8 @@ final class Endpoint {
   /** How it has served lookups. */
   final Outliers.Node standing;
 
+  final Throttle throttle = new Throttle(System.nanoTime());
+
   private volatile long answeredAt = System.nanoTime();
   private volatile long succeededAt = answeredAt;
   private volatile boolean avoided;

@@ -77,6 +77,11 @@ public record Response(URI node, int status, List<Map.Entry<String, String>> hea
     }
   }
 
+  /** Whether the node refused it for getting too many, and not for anything in the request. */
+  boolean wasShed() {
+    return status == ErrorCode.OVERLOADED.httpStatus() && header("furrow-shed") != null;
+  }
+
   FurrowException error() {
     FurrowException error = describedError();
     return "later".equals(header("furrow-retry")) ? error.onEveryNode() : error;

@@ -4,23 +4,28 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The runs of a {@link Pool} that wait for a connection, oldest first. Under lasting overload that
- * order would answer every score just too late, so the newest then go first.
+ * order would answer every score late, so the newest then go first.
  */
 final class WaitingRuns {
   /** A score that has this small a part of its time left is about to be given up. */
   private static final int LAST_PART = 4;
+
+  /** One that has waited this long is late, whatever goes before it. */
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
   private record Run(List<Exchange> exchanges, long nanosAtFirst) {
     boolean isOfScores() {
       return exchanges.get(0).request().isScore();
     }
 
-    boolean isRunningOut() {
-      return exchanges.get(0).nanosLeft() < nanosAtFirst / LAST_PART;
+    boolean isLate() {
+      return exchanges.get(0).nanosLeft()
+          < Math.max(nanosAtFirst / LAST_PART, nanosAtFirst - LATE_NANOS);
     }
   }
 
@@ -55,8 +60,8 @@ final class WaitingRuns {
     Run last = runs.getLast();
     boolean isHopeless =
         first.isOfScores()
-            && first.isRunningOut()
-            && !last.isRunningOut()
+            && first.isLate()
+            && !last.isLate()
             && last.exchanges().stream().anyMatch(Exchange::wanted);
     return (isHopeless ? runs.removeLast() : runs.removeFirst()).exchanges();
   }

@@ -37,6 +37,8 @@ final class FakeNode implements AutoCloseable {
   }
 
   record Reply(int status, String body) {
+    static final Reply SHED =
+        new Reply(429, "{\"error\":{\"code\":\"overloaded\",\"message\":\"shed\"}}");
     static final Reply HANG_UP = new Reply(0, "");
 
     static Reply error(int status, String code) {
@@ -113,6 +115,9 @@ final class FakeNode implements AutoCloseable {
       Reply reply = housekeeping ? housekeep(request) : answers.apply(request);
       if (!reply.equals(Reply.HANG_UP)) {
         byte[] body = reply.body().getBytes(UTF_8);
+        if (reply.equals(Reply.SHED)) {
+          exchange.getResponseHeaders().add("Furrow-Shed", "true");
+        }
         exchange.sendResponseHeaders(reply.status(), body.length);
         exchange.getResponseBody().write(body);
       }

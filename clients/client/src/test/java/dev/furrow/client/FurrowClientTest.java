@@ -435,6 +435,34 @@ class FurrowClientTest {
   }
 
   @Test
+  void nodesThatShedAreSentFewScoresUntilTheyAnswerAgain() {
+    FurrowClient client = client(config().withHedgeAfter(NEVER));
+    allAnswer(Reply.SHED);
+    long began = System.nanoTime();
+    for (int i = 0; i < 2_000; i++) {
+      assertThat(failure(() -> client.score(ASK)).code()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+    long seconds = 1 + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - began);
+    assertThat(received().size()).isLessThan((int) (150 * seconds + 60));
+
+    allAnswer(new Reply(200, "{}"));
+    await().ignoreExceptions().until(() -> client.score(ASK) != null);
+    for (int i = 0; i < 200; i++) {
+      client.score(ASK);
+    }
+  }
+
+  @Test
+  void oneNodeThatShedsLosesItsScoresToTheOtherCopies() {
+    FurrowClient client = client(config().withHedgeAfter(NEVER));
+    nodes.get(PRIMARY).answers = request -> Reply.SHED;
+
+    for (int i = 0; i < 500; i++) {
+      assertThat(client.score(ASK).version()).isNotEqualTo(PRIMARY);
+    }
+  }
+
+  @Test
   void anUnavailableClusterIsAskedAgainOnlyWithinTheBudget() {
     FurrowClient client = client(config().withHedgeAfter(NEVER));
     allAnswer(Reply.error(503, "unavailable"));

@@ -3,6 +3,7 @@ package dev.furrow.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.EntityKey;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,17 @@ class WaitingRunsTest {
       assertThat(now < 200 || left == 100).as("at %d, %d was left", now, left).isTrue();
     }
     assertThat(waiting.size()).isLessThan(200);
+  }
+
+  @Test
+  void theNewestScoreGoesFirstOnceTheOldestIsLateThoughItHasTimeLeft() {
+    long timeout = Duration.ofSeconds(5).toNanos();
+    List<Exchange> late = add(SCORE, timeout);
+    now += Duration.ofMillis(20).toNanos();
+    List<Exchange> prompt = add(SCORE, timeout);
+
+    assertThat(waiting.take()).isEqualTo(prompt);
+    assertThat(waiting.take()).isEqualTo(late);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The one place that decides how a node's JVM is started, locally and in production. */
 public final class NodeJvm {
@@ -43,6 +44,7 @@ public final class NodeJvm {
       int nodesOnMachine, Path dataFolder, List<String> jvmOptions, List<String> arguments) {
     int cores = Runtime.getRuntime().availableProcessors() / nodesOnMachine;
     List<String> options = new ArrayList<>(markingCrashes(dataFolder));
+    options.addAll(loopsFor(Runtime.getRuntime().availableProcessors()));
     options.addAll(jvmOptions);
     Pattern.compile("\\s+")
         .splitAsStream(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))
@@ -70,9 +72,15 @@ public final class NodeJvm {
   /** The options that {@link #command(Path, List)} would choose on a machine of this size. */
   public static List<String> asIfAlone(long memoryMib, int cores) {
     // The collector is left open, so that FURROW_NODE_JAVA_OPTS can still choose another.
-    return options(memoryMib, cores, keepingItsHeap(memoryMib)).stream()
+    return Stream.concat(
+            options(memoryMib, cores, keepingItsHeap(memoryMib)).stream(), loopsFor(cores).stream())
         .filter(option -> !COLLECTOR_OPTION.matcher(option).matches())
         .toList();
+  }
+
+  /** The JVM is told of two cores at least, but two loops on one would only wait for each other. */
+  private static List<String> loopsFor(int cores) {
+    return cores == 1 ? List.of("-Dfurrow.loops=1") : List.of();
   }
 
   /**

@@ -70,6 +70,7 @@ import dev.furrow.server.models.Models;
 import dev.furrow.server.monitors.MonitorRoutes;
 import dev.furrow.server.monitors.Monitors;
 import dev.furrow.server.node.Annex;
+import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.server.node.ChangeRate;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -88,6 +89,7 @@ import dev.furrow.server.rehearsal.Rehearsals;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.scheduling.CrashGuard;
 import dev.furrow.server.scheduling.CrashNews;
+import dev.furrow.server.scheduling.Governor;
 import dev.furrow.server.scheduling.Job;
 import dev.furrow.server.scoresets.ScoreSetRoutes;
 import dev.furrow.server.serving.CacheWarming;
@@ -202,6 +204,7 @@ final class Node implements AutoCloseable {
     timeline.watch(Symptom.SYNCS, shards::syncWait);
     own(new DiskWatch(self.name(), dataFolder, timeline, shards, storage));
 
+    Governor.OF_PROCESS.watch(() -> CatalogFreshness.delays(timeline, shards));
     workers = own(new Workers());
     own(() -> topicReaders.forEach(KafkaIngest::close));
     metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

@@ -8,10 +8,12 @@ import dev.furrow.net.LoopBinding;
 import dev.furrow.server.node.DiskFailure;
 import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Accounts;
+import dev.furrow.server.scheduling.Governor;
 import dev.furrow.server.scheduling.LoopQueue;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -268,8 +270,18 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
 
   private void start(Exchange exchange) {
     if (exchange.route().runsOnLoop) {
-      LoopQueue.ofThisLoop().add(exchange.pass().ticket(), () -> run(exchange));
+      LoopQueue queue = LoopQueue.ofThisLoop();
+      queue.add(exchange.pass().ticket(), () -> enter(queue, exchange));
     } else {
+      run(exchange);
+    }
+  }
+
+  private void enter(LoopQueue queue, Exchange exchange) {
+    if (exchange.pass().ticket().whyEnded() instanceof FurrowException ended) {
+      guard(() -> end(exchange, null, ended));
+    } else {
+      exchange.enter(queue);
       run(exchange);
     }
   }
@@ -310,9 +322,11 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
     return exchange.route().handler.handle(request);
   }
 
-  private void end(Exchange exchange, Response answer, @Nullable Throwable failure) {
+  private void end(Exchange exchange, @Nullable Response answer, @Nullable Throwable failure) {
+    exchange.leave();
     Throwable problem = failure;
-    Response response = failure == null ? answer : refusal(exchange, failure);
+    Response response =
+        failure == null ? Objects.requireNonNull(answer) : refusal(exchange, failure);
     try {
       exchange.pass().seat().holdAnswer(response);
     } catch (FurrowException full) {
@@ -380,7 +394,8 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
         && !exchange.route().changes
         && exchange.route().access != Access.PUBLIC) {
       // A lone team's overload is best refused quickly, which frees its connections.
-      boolean hindersOthers = isOverloaded ? LoopQueue.ofThisLoop().isShared() : CpuWait.isLong();
+      boolean hindersOthers =
+          isOverloaded ? LoopQueue.ofThisLoop().isShared() : Governor.OF_PROCESS.isShortOfCpu();
       backoff = backoff == null ? new Backoff() : backoff;
       return backoff.refused(exchange.startedAt, System.nanoTime(), hindersOthers);
     }
@@ -449,9 +464,9 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
     if (failure.code() == ErrorCode.INTERNAL) {
       LOG.error("A request failed", failure);
     }
-    return exchange.match == null
-        ? Response.error(failure)
-        : exchange.route().errors.apply(failure);
+    Response response =
+        exchange.match == null ? Response.error(failure) : exchange.route().errors.apply(failure);
+    return exchange.pass != null && exchange.pass.ticket().wasShed() ? response.asShed() : response;
   }
 
   @Override

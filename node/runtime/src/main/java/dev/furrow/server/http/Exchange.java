@@ -4,6 +4,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.scheduling.Account;
+import dev.furrow.server.scheduling.LoopQueue;
 import dev.furrow.server.scheduling.Ticket;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -44,6 +45,8 @@ final class Exchange implements RequestDecoder.Sink {
 
   private byte[] body = NO_BODY;
   private int length;
+  private @Nullable LoopQueue door;
+  private long place;
 
   Exchange(Head head, long startedAt) {
     this.head = head;
@@ -68,6 +71,18 @@ final class Exchange implements RequestDecoder.Sink {
       throw new IllegalStateException("the request was not admitted");
     }
     return pass;
+  }
+
+  /** Takes a place among the requests that the loop has under way, until {@link #leave}. */
+  void enter(LoopQueue queue) {
+    door = queue;
+    place = queue.enter();
+  }
+
+  void leave() {
+    if (door != null) {
+      door.leave(place, pass().ticket());
+    }
   }
 
   Ticket ticketFor(Account team) {

@@ -37,7 +37,8 @@ public final class HttpServer implements AutoCloseable {
       new AdaptiveRecvByteBufAllocator(64, 2 << 10, RequestReader.READ_BYTES);
 
   private final ConnectionLimit limit = new ConnectionLimit(mostConnections());
-  private final Crew crew = new Crew(Runtime.getRuntime().availableProcessors());
+  private final Crew crew =
+      new Crew(Integer.getInteger("furrow.loops", Runtime.getRuntime().availableProcessors()));
   private final AtomicInteger connections = new AtomicInteger();
   private final EventLoops loops;
   private final Freezes freezes = new Freezes();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.registry.Result;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,13 @@ public record Response(int status, String contentType, byte[] body, Map<String, 
 
   public static Response json(Object value) {
     return of(JSON, MAPPER.writeValueAsBytes(value));
+  }
+
+  /** Says that fewer requests would cure the refusal, so that a client sends fewer. */
+  Response asShed() {
+    Map<String, String> all = new HashMap<>(headers);
+    all.put("furrow-shed", "true");
+    return new Response(status, contentType, body, all);
   }
 
   public static Response error(FurrowException failure) {

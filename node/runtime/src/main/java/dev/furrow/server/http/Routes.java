@@ -176,14 +176,11 @@ public final class Routes {
 
   private final Timeline timeline;
   private final NotFoundCheck notFoundCheck;
-  private final WritesFirst writesFirst;
   private final List<Route> routes = new ArrayList<>();
   private final WaitingCalls waiters = new WaitingCalls();
 
   public Routes(Timeline timeline) {
     this.timeline = timeline;
-    writesFirst =
-        new WritesFirst(() -> timeline.proofAgeNanos(timeline.time()), CpuWait::isStarved);
     notFoundCheck = new NotFoundCheck(timeline);
   }
 
@@ -239,20 +236,9 @@ public final class Routes {
   private Route add(
       HttpMethod method, String pattern, Access access, Function<Route, AsyncHandler> handler) {
     Route route =
-        new Route(
-            method,
-            pattern,
-            access,
-            self -> afterWrites(self, confirmingAbsence(handler.apply(self))));
+        new Route(method, pattern, access, self -> confirmingAbsence(handler.apply(self)));
     routes.add(route);
     return route;
-  }
-
-  private AsyncHandler afterWrites(Route route, AsyncHandler handler) {
-    return request ->
-        route.changes || route.isVital
-            ? handler.handle(request)
-            : writesFirst.start(request.ticket(), () -> handler.handle(request));
   }
 
   private AsyncHandler confirmingAbsence(AsyncHandler handler) {

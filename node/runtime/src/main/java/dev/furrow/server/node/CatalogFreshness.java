@@ -3,9 +3,13 @@ package dev.furrow.server.node;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.Staleness;
 import dev.furrow.core.Times;
+import dev.furrow.replication.Shards;
+import dev.furrow.server.scheduling.Governor;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /** How well this node keeps up with the registry. */
 public final class CatalogFreshness {
@@ -59,6 +63,20 @@ public final class CatalogFreshness {
     long proofAge = timeline.proofAgeNanos(asOf) / 1_000;
     long lag = proofAge + Math.min(feeds, Long.MAX_VALUE - proofAge);
     return !Staleness.isTooStale(lag) && !isFresh(timeline, asOf - feeds) ? UNPROVEN_LAG : lag;
+  }
+
+  /** The usual copy is the median, since one that is stalled or catching up says little. */
+  public static Governor.Delays delays(Timeline timeline, Shards shards) {
+    long time = timeline.time();
+    long[] behind =
+        timeline.shardMap().ids().stream()
+            .map(shards::local)
+            .filter(Objects::nonNull)
+            .mapToLong(store -> time - Math.clamp(store.readableAt(), 0, Math.max(0, time)))
+            .sorted()
+            .toArray();
+    long usual = behind.length == 0 ? 0 : behind[(behind.length - 1) / 2];
+    return new Governor.Delays(timeline.proofAgeNanos(time), TimeUnit.MICROSECONDS.toNanos(usual));
   }
 
   public static boolean isInTouch(Timeline timeline) {

@@ -53,6 +53,9 @@ public final class CopyChoice {
   /** With the time to ask three copies, this keeps a refusal within a second. */
   private static final Duration PING_TIMEOUT = Duration.ofMillis(600);
 
+  /** Under overload every call is late, and each answer to a ping would be followed by the next. */
+  private static final long PING_PAUSE = Duration.ofMillis(100).toNanos();
+
   private static final long SILENCE_COUNTS_FOR = Duration.ofSeconds(1).toNanos();
   private static final Comparator<Ranked> BEST_FIRST = Comparator.comparing(Ranked::rank);
   private static final long LATE = Duration.ofMillis(10).toNanos();
@@ -75,6 +78,7 @@ public final class CopyChoice {
     final Outliers.Node standing = outliers.newNode();
     final AtomicBoolean pinging = new AtomicBoolean();
     volatile long silentUntil = System.nanoTime();
+    volatile long pingedAt = System.nanoTime() - PING_PAUSE;
   }
 
   private final String self;
@@ -239,7 +243,8 @@ public final class CopyChoice {
       return false;
     }
     Peer peer = peer(node);
-    if (peer.pinging.compareAndSet(false, true)) {
+    if (System.nanoTime() - peer.pingedAt > PING_PAUSE && peer.pinging.compareAndSet(false, true)) {
+      peer.pingedAt = System.nanoTime();
       Futures.attempt(
               () ->
                   transport.call(

@@ -16,6 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends up in `result`.
 final class Hedge<R> {
   private final List<String> nodes;
+  private final BooleanSupplier worthRetrying;
   private final Function<String, CompletableFuture<R>> ask;
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final AtomicInteger asked = new AtomicInteger();
@@ -35,14 +37,19 @@ final class Hedge<R> {
   private final AtomicReference<FurrowException> mostTelling = new AtomicReference<>();
   private final Map<String, CompletableFuture<R>> attempts = new ConcurrentHashMap<>();
 
-  private Hedge(List<String> nodes, Function<String, CompletableFuture<R>> ask) {
+  private Hedge(
+      List<String> nodes,
+      BooleanSupplier worthRetrying,
+      Function<String, CompletableFuture<R>> ask) {
     this.nodes = nodes;
+    this.worthRetrying = worthRetrying;
     this.ask = ask;
   }
 
   /**
    * @param worthRacing asked of the latest node each time that {@code patience} runs out, if
    *     another is left
+   * @param worthRetrying asked when a node has refused for being busy or behind, if another is left
    * @param silent asked then of each node that has yet to answer; nobody waits for those alone
    * @param whyEnded asked then too; once it gives a reason, that is the answer
    */
@@ -50,10 +57,11 @@ final class Hedge<R> {
       List<String> nodes,
       Duration patience,
       Predicate<String> worthRacing,
+      BooleanSupplier worthRetrying,
       Predicate<String> silent,
       Supplier<@Nullable FurrowException> whyEnded,
       Function<String, CompletableFuture<R>> ask) {
-    Hedge<R> hedge = new Hedge<>(nodes, ask);
+    Hedge<R> hedge = new Hedge<>(nodes, worthRetrying, ask);
     hedge.askNext();
     if (!hedge.result.isDone()) {
       Runnable check =
@@ -113,11 +121,17 @@ final class Hedge<R> {
       return;
     }
     mostTelling.accumulateAndGet(failure, Hedge::moreTelling);
-    if (failed.incrementAndGet() < nodes.size()) {
+    int failures = failed.incrementAndGet();
+    if (asked.get() < nodes.size() && (!maySpread(failure) || worthRetrying.getAsBoolean())) {
       askNext();
-    } else {
+    } else if (failures >= Math.min(asked.get(), nodes.size())) {
       giveUp();
     }
+  }
+
+  /** A node that is down or lacks the shard did no work, so another's is no more than was due. */
+  private static boolean maySpread(FurrowException failure) {
+    return failure.code() == ErrorCode.OVERLOADED || failure.code() == ErrorCode.STALE;
   }
 
   private void giveUpIfOnlyLeft(Predicate<String> silent) {

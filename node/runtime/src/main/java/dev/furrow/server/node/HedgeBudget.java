@@ -3,12 +3,15 @@ package dev.furrow.server.node;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Rations the races of one copy against another. When all are slow for being busy, racing each call
- * would triple their work, and keep them so.
+ * Rations the further attempts at calls, whether they race a slow copy or follow a refusal. When
+ * all copies are busy or behind, asking each of them would triple their work, and keep them so.
  */
 final class HedgeBudget {
   private static final int CALLS_PER_RACE = 10;
-  private static final int RESERVE = 100 * CALLS_PER_RACE;
+  private static final int RESERVE = 400 * CALLS_PER_RACE;
+
+  /** A race only saves time, but a call that can't be retried fails. */
+  private static final int KEPT_FOR_RETRIES = 300 * CALLS_PER_RACE;
 
   private final AtomicInteger balance = new AtomicInteger(RESERVE);
 
@@ -16,9 +19,16 @@ final class HedgeBudget {
     add(1);
   }
 
-  boolean spend() {
-    return balance.getAndUpdate(left -> left < CALLS_PER_RACE ? left : left - CALLS_PER_RACE)
-        >= CALLS_PER_RACE;
+  boolean spendOnRace() {
+    return spend(KEPT_FOR_RETRIES + CALLS_PER_RACE);
+  }
+
+  boolean spendOnRetry() {
+    return spend(CALLS_PER_RACE);
+  }
+
+  private boolean spend(int needed) {
+    return balance.getAndUpdate(left -> left < needed ? left : left - CALLS_PER_RACE) >= needed;
   }
 
   /** For a further copy that answered promptly, and so had time to spare. */

@@ -6,6 +6,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
+import dev.furrow.core.Level;
 import dev.furrow.core.ShardMap;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.MessageType;
@@ -115,8 +116,9 @@ public final class ShardCalls {
     this.accounts = accounts;
     notFoundCheck = new NotFoundCheck(timeline);
     copies = new CopyChoice(self.name(), transport, timeline, shards);
-    transport.on(Pace.INTERACTIVE.message, this::answer);
-    transport.on(Pace.BACKGROUND.message, this::answer);
+    transport.on(Pace.INTERACTIVE.message, (caller, body) -> answer(caller, body, false));
+    transport.on(Pace.BACKGROUND.message, (caller, body) -> answer(caller, body, false));
+    transport.on(MessageType.TIMED_CALL, (caller, body) -> answer(caller, body, true));
     transport.on(MessageType.CALL_ON_BEHALF, (_, body) -> callOnBehalf(new Bytes.Reader(body)));
     transport.on(
         MessageType.CANCEL_CALL,
@@ -312,7 +314,8 @@ public final class ShardCalls {
         patience,
         node ->
             !timeline.liveNodes().contains(node)
-                || (awaited && (copies.isSilent(node) || hedges.spend())),
+                || (awaited && (copies.isSilent(node) || hedges.spendOnRace())),
+        () -> !awaited || hedges.spendOnRetry(),
         node -> awaited && copies.isSilent(node),
         whole::whyEnded,
         node -> {
@@ -328,7 +331,9 @@ public final class ShardCalls {
           byte[] message = out.string(name).varint(shard).int64(time).sized(body).toArray();
           CompletableFuture<byte[]> attempt =
               givenUpBy(
-                  transport.call(address, pace.message, message, pace.timeout),
+                  awaited && catalog.cluster().level().isAtLeast(Level.V0_6)
+                      ? callTimed(address, message, whole)
+                      : transport.call(address, pace.message, message, pace.timeout),
                   () ->
                       transport.send(
                           address,
@@ -350,6 +355,17 @@ public final class ShardCalls {
         });
   }
 
+  private CompletableFuture<byte[]> callTimed(NodeAddress address, byte[] message, Ticket ticket) {
+    return Futures.copy(
+            transport.call(address, MessageType.TIMED_CALL, message, Pace.INTERACTIVE.timeout))
+        .thenApply(
+            reply -> {
+              Bytes.Reader in = new Bytes.Reader(reply);
+              ticket.noteQueued(in.varint());
+              return in.sized();
+            });
+  }
+
   /** An attempt that tells its work to end when it is cancelled, or times out. */
   @SuppressWarnings("FutureReturnValueIgnored") // The attempt has the outcome.
   private static CompletableFuture<byte[]> givenUpBy(
@@ -366,13 +382,19 @@ public final class ShardCalls {
     return attempt;
   }
 
-  private CompletableFuture<byte[]> answer(String caller, byte[] message) {
+  private CompletableFuture<byte[]> answer(String caller, byte[] message, boolean isTimed) {
     Bytes.Reader in = new Bytes.Reader(message);
     CallId id = new CallId(caller, in.int64());
     Ticket ticket = Ticket.readFrom(in, accounts);
     running.put(id, ticket);
     return Futures.attempt(() -> runHere(in.string(), in.count(), in.int64(), in.sized(), ticket))
-        .whenComplete((_, _) -> running.remove(id));
+        .whenComplete((_, _) -> running.remove(id))
+        .thenApply(result -> isTimed ? timed(result, ticket) : result);
+  }
+
+  private static byte[] timed(byte[] result, Ticket ticket) {
+    Bytes.Writer out = new Bytes.Writer(result.length + 16);
+    return out.varint(ticket.longestQueueNanos()).sized(result).toArray();
   }
 
   private CompletableFuture<byte[]> runHere(

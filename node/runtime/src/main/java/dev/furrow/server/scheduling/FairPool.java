@@ -79,7 +79,8 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
 
   /** For work that is useless when late. It is shed, and no team gets all of many threads. */
   public static FairPool prompt(int size, int longestLine, ThreadFactory factory) {
-    return new FairPool(size, new FairQueue(size - size / 4, true), longestLine, factory, null);
+    return new FairPool(
+        size, new FairQueue(size - size / 4, lastingOverload()), longestLine, factory, null);
   }
 
   /**
@@ -89,20 +90,25 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
   public static FairPool prompt(int size, int share, ThreadFactory factory, FairPool rest) {
     return new FairPool(
         size,
-        new FairQueue(size - size / 4, true),
+        new FairQueue(size - size / 4, lastingOverload()),
         Integer.MAX_VALUE,
         factory,
         new Overflow(share, rest));
   }
 
+  /** A pool's queue also grows while its threads wait for a disk, so its trend shows nothing. */
+  private static Overload lastingOverload() {
+    return new Overload(() -> false);
+  }
+
   /** For work that is refused only when its team's line is full. */
   public static FairPool patient(int size, int longestLine, ThreadFactory factory) {
-    return new FairPool(size, new FairQueue(size, false), longestLine, factory, null);
+    return new FairPool(size, new FairQueue(size, null), longestLine, factory, null);
   }
 
   /** The same, with threads to spare for others while one team has its {@code share} busy. */
   public static FairPool patient(int share, int spare, int longestLine, ThreadFactory factory) {
-    return new FairPool(share + spare, new FairQueue(share, false), longestLine, factory, null);
+    return new FairPool(share + spare, new FairQueue(share, null), longestLine, factory, null);
   }
 
   /**

@@ -13,92 +13,148 @@ import org.jspecify.annotations.Nullable;
  * Jobs that wait for a thread, in a line for each team. The team that has had the least time goes
  * next, so one within its share never queues behind one that is over it.
  *
- * <p>As in CoDel, a burst or a pause is waited out, and only a line that stands is cut short. That
- * takes no figure for the node's capacity. The owner gives the time, and keeps other threads out.
+ * <p>Admitted work is never shed, and goes first unless its team has had far more than another. The
+ * owner gives the time, and keeps other threads out.
  */
 final class FairQueue {
-  /** How long jobs must keep coming to a line that never clears before any is shed. */
-  static final Duration PATIENCE = Duration.ofSeconds(1);
+  /** What an idle team saves up. */
+  private static final long CREDIT_NANOS = Duration.ofMillis(2).toNanos();
 
-  /** The same, if the caller has said that it can wait much longer. */
-  static final Duration MOST_PATIENCE = Duration.ofSeconds(3);
-
-  static final Duration LONGEST_WAIT = Duration.ofMillis(20);
-
-  /** A long wait in a shorter line means a slow machine or slow jobs, not too many. */
-  static final int FEW_JOBS = 32;
-
-  /** No more than this since the line was clear are a burst, however slowly they come. */
-  static final int SMALL_BURST = 1_000;
-
-  private static final long LONGEST_WAIT_NANOS = LONGEST_WAIT.toNanos();
+  private static final long HALF_LIFE_NANOS = Duration.ofMillis(500).toNanos();
 
   /**
-   * @param resumed whether it goes on with work that has had a turn already
+   * @param isAdmitted whether its request has passed a door, on this node or another
    */
-  record Job(Ticket ticket, Runnable task, long since, boolean resumed) {}
+  record Job(Ticket ticket, Runnable task, long since, boolean isAdmitted) {}
 
   private static final class Line {
-    final Deque<Job> jobs = new ArrayDeque<>();
+    final Deque<Job> fresh = new ArrayDeque<>();
+    final Deque<Job> admitted = new ArrayDeque<>();
     long spent;
+    long spentLately;
     int underWay;
-    long clearAt;
-    long joinedAt;
-    long joinedSinceClear;
 
-    void markClear(long now) {
-      clearAt = now;
-      joinedSinceClear = jobs.size();
+    boolean isEmpty() {
+      return fresh.isEmpty() && admitted.isEmpty();
+    }
+
+    boolean hadFarMoreThan(long nanos) {
+      return spentLately > 2 * nanos + CREDIT_NANOS;
     }
   }
 
   private final int mostUnderWay;
-  private final boolean sheds;
+  private final @Nullable Overload overload;
   private final Map<Account, Line> lines = new HashMap<>();
   private final List<Line> waiting = new ArrayList<>();
+  private int fresh;
 
-  /** What the busy teams have had. One that was idle starts from here, with nothing saved up. */
+  /** What the busy teams have had. */
   private long level;
+
+  private long mostSpentLately;
+  private final Lately halved = new Lately(HALF_LIFE_NANOS);
 
   /**
    * @param mostUnderWay a team with this many jobs between {@link #begin} and {@link #end} waits
+   * @param overload null if nothing is to be shed
    */
-  FairQueue(int mostUnderWay, boolean sheds) {
+  FairQueue(int mostUnderWay, @Nullable Overload overload) {
     this.mostUnderWay = mostUnderWay;
-    this.sheds = sheds;
+    this.overload = overload;
   }
 
   void add(Ticket ticket, Runnable task, long now) {
-    Line line = join(ticket, now);
-    line.joinedAt = now;
-    line.joinedSinceClear++;
-    line.jobs.addLast(new Job(ticket, task, now, false));
+    if (overload != null) {
+      overload.noteArrival(fresh, now);
+    }
+    if (!halved.holdsAt(now)) {
+      halved.happened(now);
+      lines.values().forEach(line -> line.spentLately /= 2);
+      mostSpentLately /= 2;
+    }
+    fresh++;
+    join(ticket).fresh.addLast(new Job(ticket, task, now, false));
   }
 
+  /** For a part of a request that another node has admitted. */
+  void addAdmitted(Ticket ticket, Runnable task, long now) {
+    join(ticket).admitted.addLast(new Job(ticket, task, now, true));
+  }
+
+  /** For work that has had a turn here already. */
   void resume(Ticket ticket, Runnable task, long now) {
-    join(ticket, now).jobs.addFirst(new Job(ticket, task, now, true));
+    join(ticket).admitted.addFirst(new Job(ticket, task, now, true));
   }
 
   /** The next job, if any may run. One that is shed runs too, as far as its ticket's check. */
   @Nullable Job poll(long now) {
+    return shedOne(now) instanceof Job shed ? shed : next(true);
+  }
+
+  /** The next in the fair order, of the admitted jobs and perhaps of the new ones. */
+  @Nullable Job next(boolean admitsNew) {
     Line next = null;
+    long least = Long.MAX_VALUE;
     for (Line line : waiting) {
-      if (line.underWay < mostUnderWay && (next == null || line.spent < next.spent)) {
-        next = line;
+      if (line.underWay < mostUnderWay) {
+        least = Math.min(least, line.spent);
+        if ((admitsNew || !line.admitted.isEmpty()) && (next == null || line.spent < next.spent)) {
+          next = line;
+        }
       }
     }
     if (next == null) {
       return null;
     }
-    level = Math.max(level, next.spent);
-    Job job = next.jobs.removeFirst();
-    if (sheds && !job.resumed()) {
-      shedIfStanding(next, job, now);
+    level = Math.max(level, least);
+    return admittedBefore(next) instanceof Line first
+        ? taken(first, first.admitted.removeFirst())
+        : taken(next, next.fresh.removeFirst());
+  }
+
+  /** Admitted work goes oldest first. By turns, the unluckiest of 60 equal teams would starve. */
+  private @Nullable Line admittedBefore(Line next) {
+    Line first = null;
+    for (Line line : waiting) {
+      if (line.admitted.peek() instanceof Job job
+          && line.underWay < mostUnderWay
+          && !line.hadFarMoreThan(Math.max(0, next.spentLately))
+          && (first == null || job.since() - first.admitted.getFirst().since() < 0)) {
+        first = line;
+      }
     }
-    if (next.jobs.isEmpty()) {
-      waiting.remove(next);
+    return first;
+  }
+
+  /** Under overload, a late job of a team that has lately had half as much as any other. */
+  @Nullable Job shedOne(long now) {
+    if (overload == null
+        || !(oldestNew() instanceof Job oldest)
+        || !overload.holds(fresh, oldest, now)) {
+      return null;
     }
-    return job;
+    for (Line line : waiting) {
+      if (line.fresh.peek() instanceof Job first
+          && 2 * line.spentLately >= mostSpentLately
+          && Overload.isLate(first, now)
+          && first.ticket().shed()) {
+        overload.noteShed(now);
+        return taken(line, line.fresh.removeFirst());
+      }
+    }
+    return null;
+  }
+
+  @Nullable Job oldestNew() {
+    Job oldest = null;
+    for (Line line : waiting) {
+      if (line.fresh.peek() instanceof Job first
+          && (oldest == null || first.since() - oldest.since() < 0)) {
+        oldest = first;
+      }
+    }
+    return oldest;
   }
 
   boolean isEmpty() {
@@ -106,7 +162,7 @@ final class FairQueue {
   }
 
   boolean sheds() {
-    return sheds;
+    return overload != null;
   }
 
   void begin(Ticket ticket) {
@@ -118,37 +174,34 @@ final class FairQueue {
   }
 
   void charge(Ticket ticket, long nanos) {
-    lineOf(ticket).spent += nanos;
+    Line line = lineOf(ticket);
+    line.spent += nanos;
+    line.spentLately += nanos;
+    mostSpentLately = Math.max(mostSpentLately, line.spentLately);
+  }
+
+  /** How many new jobs wait. */
+  int length() {
+    return fresh;
   }
 
   int lengthFor(Account team) {
     Line line = lines.get(team);
-    return line == null ? 0 : line.jobs.size();
+    return line == null ? 0 : line.fresh.size();
   }
 
-  private static void shedIfStanding(Line line, Job job, long now) {
-    long waited = now - job.since();
-    if (line.jobs.size() < FEW_JOBS / 2 || waited < LONGEST_WAIT_NANOS / 4) {
-      line.markClear(now);
-    } else if (line.jobs.size() >= FEW_JOBS
-        && waited > LONGEST_WAIT_NANOS
-        && line.joinedSinceClear > SMALL_BURST
-        && line.joinedAt - line.clearAt > patienceFor(job)) {
-      job.ticket().shed();
+  private Job taken(Line line, Job job) {
+    fresh -= job.isAdmitted() ? 0 : 1;
+    if (line.isEmpty()) {
+      waiting.remove(line);
     }
+    return job;
   }
 
-  /** A burst that trickles through a client's few connections must not pass for overload. */
-  private static long patienceFor(Job job) {
-    long timeout = job.ticket().statedTimeoutAt(job.since());
-    return Math.clamp(timeout / 3 * 2, PATIENCE.toNanos(), MOST_PATIENCE.toNanos());
-  }
-
-  private Line join(Ticket ticket, long now) {
+  private Line join(Ticket ticket) {
     Line line = lineOf(ticket);
-    if (line.jobs.isEmpty()) {
-      line.spent = Math.max(line.spent, level);
-      line.markClear(now);
+    if (line.isEmpty()) {
+      line.spent = Math.max(line.spent, level - CREDIT_NANOS);
       waiting.add(line);
     }
     return line;

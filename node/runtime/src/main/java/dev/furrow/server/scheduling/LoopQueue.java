@@ -12,25 +12,26 @@ import java.util.concurrent.TimeUnit;
 public final class LoopQueue {
   private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** Enough to keep a disk busy. More would only queue there, where nothing can be shed. */
-  private static final int MOST_ON_DISK = 24;
+  /** How soon a loop that rests, or whose window is full, looks at its queue again. */
+  private static final long LOOK_AGAIN_NANOS = Duration.ofMillis(1).toNanos();
 
   /** What a wait for the disk counts for beside time on the loop. */
   private static final long DISK_WAIT_NANOS = Duration.ofNanos(50_000).toNanos();
 
-  /** What reading a request and sending its answer take, outside any turn. */
-  private static final long SOCKET_NANOS = Duration.ofNanos(25_000).toNanos();
-
-  private static final int CROWD = 8 * FairQueue.FEW_JOBS;
+  private static final int CROWD = 8 * Overload.FEW_JOBS;
   private static final long SHARED_FOR_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final ThreadLocal<LoopQueue> OF_THREAD =
       ThreadLocal.withInitial(() -> new LoopQueue(ThreadExecutorMap.currentExecutor()));
 
   private final EventExecutor loop;
-  private final FairQueue queue = new FairQueue(MOST_ON_DISK, true);
+  private final Door door = new Door(Governor.OF_PROCESS, System.nanoTime());
+  private final FairQueue queue = door.queue;
   private final DiskWaits diskWaits = new DiskWaits(queue, System::nanoTime, this::after);
   private boolean working;
+  private boolean looksAgain;
+  private CoreTimes times = CoreTimes.ofThisThread();
+  private long reportedAt = System.nanoTime();
   private Account lastTeam = Ticket.CLUSTER.team();
   private long sharedAt = System.nanoTime();
 
@@ -43,7 +44,7 @@ public final class LoopQueue {
     return OF_THREAD.get();
   }
 
-  /** The task must start by checking its ticket. */
+  /** For a client's request, which may be refused. The task must start by checking its ticket. */
   public void add(Ticket ticket, Runnable task) {
     long now = System.nanoTime();
     if (!ticket.team().equals(lastTeam)) {
@@ -51,6 +52,26 @@ public final class LoopQueue {
       sharedAt = now;
     }
     queue.add(ticket, task, now);
+    wake();
+  }
+
+  /**
+   * Counts a request that has its first turn as under way. Returns what to give to {@link #leave}.
+   */
+  public long enter() {
+    return door.window.enter();
+  }
+
+  public void leave(long place, Ticket ticket) {
+    door.window.leave(place, ticket.longestQueueNanos());
+    if (!queue.isEmpty()) {
+      wake();
+    }
+  }
+
+  /** For a part or forward of a request that was admitted, and so is never refused. */
+  public void addAdmitted(Ticket ticket, Runnable task) {
+    queue.addAdmitted(ticket, task, System.nanoTime());
     wake();
   }
 
@@ -112,24 +133,37 @@ public final class LoopQueue {
       if (working) {
         // Unlike a plain task, this one waits until the loop has looked at its sockets.
         loop.schedule(this::work, 0, TimeUnit.NANOSECONDS);
+      } else if (!queue.isEmpty() && !looksAgain) {
+        looksAgain = true;
+        after(LOOK_AGAIN_NANOS, () -> looksAgain = false);
       }
     }
   }
 
-  /** Returns false if it ran out of jobs. */
+  /** Returns false if it ran out of jobs that may run. */
   private boolean workForASlice() {
     long began = System.nanoTime();
+    if (began - reportedAt >= Governor.REVIEW_NANOS) {
+      report(began);
+    }
     for (long now = began; now - began < SLICE_NANOS; ) {
-      FairQueue.Job job = queue.poll(now);
+      FairQueue.Job job = door.poll(now);
       if (job == null) {
         return false;
       }
       job.ticket().run(job.task());
       long spent = System.nanoTime() - now;
-      queue.charge(job.ticket(), spent + SOCKET_NANOS);
+      door.ran(job, now, now + spent);
       job.ticket().charge(spent);
       now += spent;
     }
     return true;
+  }
+
+  private void report(long now) {
+    CoreTimes before = times;
+    times = CoreTimes.ofThisThread();
+    reportedAt = now;
+    Governor.OF_PROCESS.noteLoop(times.ran() - before.ran(), times.waited() - before.waited(), now);
   }
 }

@@ -37,6 +37,9 @@ public final class Ticket {
   private volatile @Nullable End end;
   private volatile boolean callerLeft;
 
+  /** Threads race on this, and may lose a figure, which only steers a {@link DoorWindow}. */
+  private long longestQueueNanos;
+
   private Ticket(
       Account team,
       @Nullable Ticket parent,
@@ -154,6 +157,23 @@ public final class Ticket {
   public long statedTimeoutAt(long nanos) {
     long left = deadline - nanos;
     return left > FOREVER.toNanos() / 2 ? 0 : left;
+  }
+
+  /** Some of the work has waited so long for an event loop, on this node or another. */
+  public void noteQueued(long nanos) {
+    longestQueueNanos = Math.max(longestQueueNanos, nanos);
+    if (parent != null) {
+      parent.noteQueued(nanos);
+    }
+  }
+
+  public long longestQueueNanos() {
+    return longestQueueNanos;
+  }
+
+  /** Whether it was refused for being one too many. */
+  public boolean wasShed() {
+    return end == End.SHED;
   }
 
   /** Makes the next {@link #check} refuse the work, if it may be dropped. Says whether. */

@@ -16,7 +16,7 @@ class DiskWaitsTest {
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::time));
   private final List<CompletableFuture<Boolean>> races = new ArrayList<>();
-  private final FairQueue queue = new FairQueue(24, true);
+  private final FairQueue queue = new FairQueue(24, null);
   private long now;
   private int timely;
   private final DiskWaits waits =

@@ -81,7 +81,7 @@ class FairPoolTest {
   /** As when the thread that has the queue yields, and gets no core. */
   @Test
   void handingInATaskDoesNotWaitForWhoeverHasTheQueue() {
-    FairQueue queue = new FairQueue(1, false);
+    FairQueue queue = new FairQueue(1, null);
     try (FairPool pool = new FairPool(1, queue, 100, Thread.ofPlatform().factory(), null)) {
       Runnable task = () -> gate.complete(null);
       synchronized (queue) {

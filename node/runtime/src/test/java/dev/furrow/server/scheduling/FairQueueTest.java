@@ -16,7 +16,7 @@ class FairQueueTest {
   private static final long QUICK = MS / 10;
 
   private final Accounts accounts = new Accounts(new SimpleMeterRegistry());
-  private final FairQueue queue = new FairQueue(2, true);
+  private final FairQueue queue = new FairQueue(2, new Overload(() -> false));
   private final List<Caller> callers = new ArrayList<>();
 
   /** Ahead of the real clock, by which a ticket expires. */
@@ -84,7 +84,7 @@ class FairQueueTest {
     run(Duration.ofSeconds(1));
     assertThat(caller.answered).isCloseTo(10_000, within(10));
     assertThat(caller.refused).isCloseTo(20_000, within(100));
-    assertThat(caller.longestWait).isLessThanOrEqualTo(FairQueue.LONGEST_WAIT.toNanos());
+    assertThat(caller.longestWait).isLessThanOrEqualTo(Overload.BEARABLE_WAIT.toNanos());
 
     caller.gap = 2 * QUICK;
     run(Duration.ofMillis(100));
@@ -101,7 +101,7 @@ class FairQueueTest {
     Caller caller = new Caller("cards", QUICK, QUICK / 2);
     caller.timeout = Duration.ofSeconds(5);
 
-    run(FairQueue.MOST_PATIENCE);
+    run(Overload.MOST_PATIENCE);
     assertThat(caller.refused).isZero();
     run(Duration.ofSeconds(1));
     assertThat(caller.refused).isPositive();
@@ -110,19 +110,19 @@ class FairQueueTest {
   @Test
   void aSmallBurstThatTricklesIntoASlowNodeIsAnsweredWhole() {
     Caller caller = new Caller("cards", 20 * MS, 10 * MS);
-    run(Duration.ofMillis(10 * FairQueue.SMALL_BURST));
+    run(Duration.ofMillis(10 * Overload.SMALL_BURST));
     callers.clear();
 
     run(Duration.ofMinutes(1));
 
     assertThat(caller.refused).isZero();
-    assertThat(caller.answered).isCloseTo(FairQueue.SMALL_BURST, within(2));
+    assertThat(caller.answered).isCloseTo(Overload.SMALL_BURST, within(2));
   }
 
   @Test
   void aFewSlowJobsAreNeverRefused() {
     Caller caller = new Caller("cards", 1_000 * MS, 1_000 * MS);
-    for (int i = 2; i < FairQueue.FEW_JOBS; i++) {
+    for (int i = 2; i < Overload.FEW_JOBS; i++) {
       caller.send();
     }
 

@@ -145,7 +145,7 @@ public record Assessment(
   CompletableFuture<Assessment> gatheredInTime(Gatherer gatherer, Ticket ticket) {
     return question.request().isReplay()
         ? gathered(gatherer, ticket)
-        : gatherer.gatherInTime(model.plan(), ask(), ticket).thenApply(this::with);
+        : gatherer.gatherInTime(model.plan(), ask(), toleratedLag, ticket).thenApply(this::with);
   }
 
   private Gatherer.Ask ask() {

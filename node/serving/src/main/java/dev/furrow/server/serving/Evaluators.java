@@ -100,7 +100,7 @@ public final class Evaluators {
 
   /** For a request that another node has passed on. */
   Executor threadsForForwarded(Ticket ticket) {
-    return threads(ticket, task -> LoopQueue.ofThisLoop().add(ticket, task));
+    return threads(ticket, task -> LoopQueue.ofThisLoop().addAdmitted(ticket, task));
   }
 
   private Executor threads(Ticket ticket, Executor queue) {

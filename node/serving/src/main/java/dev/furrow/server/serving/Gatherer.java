@@ -1,6 +1,7 @@
 package dev.furrow.server.serving;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.models.Staleness;
 import dev.furrow.core.CompositeKey;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
@@ -30,6 +31,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +92,7 @@ public final class Gatherer {
   private final Shards shards;
   private final Evaluators evaluators;
   private final PartReader reader;
+  private final LaggingParts lagging = new LaggingParts();
   private final Room longTexts =
       new Room(Runtime.getRuntime().maxMemory() / 16, "requests with long texts are under way");
 
@@ -119,20 +123,27 @@ public final class Gatherer {
    * talks to peers, where its future may complete.
    */
   public CompletableFuture<Others> gather(Plan plan, Ask ask, boolean isReplay, Ticket ticket) {
-    return gather(plan, ask, isReplay ? Kind.REPLAY : Kind.LIVE, ticket, true);
+    return gather(
+        plan, ask, new Order(isReplay ? Kind.REPLAY : Kind.LIVE, ask.asOf()), ticket, true);
   }
 
   private CompletableFuture<Others> gather(
-      Plan plan, Ask ask, Kind kind, Ticket ticket, boolean mayEvaluate) {
-    long share = SHORT_TEXT_BYTES / Math.max(1, plan.parts().size());
-    Order order = new Order(kind, ask.asOf(), share, DraftViews.NONE);
-    return Futures.attempt(() -> gatherAll(plan, List.of(ask), order, ticket, mayEvaluate))
+      Plan plan, Ask ask, Order order, Ticket ticket, boolean mayEvaluate) {
+    return Futures.attempt(
+            () ->
+                gatherAll(
+                    plan, _ -> true, List.of(ask), rationed(plan, order), ticket, mayEvaluate))
         .thenApply(List::getFirst)
         .exceptionallyCompose(
             failure ->
                 FurrowException.of(failure).code() == ErrorCode.TOO_LARGE
-                    ? gatherInTurn(plan, List.of(ask), new Order(kind, ask.asOf()), ticket)
+                    ? gatherInTurn(plan, List.of(ask), order, ticket)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private static Order rationed(Plan plan, Order order) {
+    long share = SHORT_TEXT_BYTES / Math.max(1, plan.parts().size());
+    return new Order(order.kind(), order.instant(), share, order.draft(), order.toleratedLag());
   }
 
   /** It waits for room, since one lookup alone makes more requests at once than fit. */
@@ -171,15 +182,30 @@ public final class Gatherer {
     return textLength.thenApply(_ -> join(plan, columns, 0));
   }
 
-  /** The same for a live score that a caller waits for. */
-  CompletableFuture<Others> gatherInTime(Plan plan, Ask ask, Ticket ticket) {
-
-    return gather(plan, ask, Kind.SCORE, ticket, true);
+  /**
+   * The same for a live score that a caller waits for. If its lag is more than is tolerated, any of
+   * the values may be missing.
+   */
+  CompletableFuture<Others> gatherInTime(Plan plan, Ask ask, long toleratedLag, Ticket ticket) {
+    Order order = new Order(Kind.SCORE, ask.asOf()).tolerating(toleratedLag);
+    if (!(lagging.toAskFirst(plan, toleratedLag) instanceof BitSet first)) {
+      return gather(plan, ask, order, ticket, true);
+    }
+    return evaluators.after(
+        Futures.attempt(
+                () ->
+                    gatherAll(plan, first::get, List.of(ask), rationed(plan, order), ticket, true))
+            .handle((found, failure) -> failure == null ? found.getFirst() : Others.NONE),
+        ticket,
+        some ->
+            Staleness.isTooStale(some.lag().micros(), toleratedLag)
+                ? CompletableFuture.completedFuture(some)
+                : gather(plan, ask, order, ticket, true));
   }
 
   /** The same for a replay, from a thread that has no evaluator of its own. */
   public CompletableFuture<Others> gatherElsewhere(Plan plan, Ask ask, Ticket ticket) {
-    return gather(plan, ask, Kind.REPLAY, ticket, false);
+    return gather(plan, ask, new Order(Kind.REPLAY, ask.asOf()), ticket, false);
   }
 
   /** The most rows for one call of {@link #forTraining}. */
@@ -206,7 +232,13 @@ public final class Gatherer {
     Ticket call = ticket.forAttempt();
     try {
       return Futures.await(
-          gatherAll(plan, rows, new Order(kind, snapshot, MAX_BYTES / values, draft), call, false));
+          gatherAll(
+              plan,
+              _ -> true,
+              rows,
+              new Order(kind, snapshot, MAX_BYTES / values, draft),
+              call,
+              false));
     } finally {
       call.cancel(); // Once one shard has refused, the others work for nobody.
     }
@@ -223,13 +255,24 @@ public final class Gatherer {
     return join(plan, columns, 0);
   }
 
+  /**
+   * @param isWanted of a part's place. The others' values are missing.
+   */
   private CompletableFuture<List<Others>> gatherAll(
-      Plan plan, List<Ask> asks, Order order, Ticket ticket, boolean mayEvaluate) {
+      Plan plan,
+      IntPredicate isWanted,
+      List<Ask> asks,
+      Order order,
+      Ticket ticket,
+      boolean mayEvaluate) {
     asks.forEach(ask -> ask.requireKeys(plan));
     List<CompletableFuture<Column>> columns = new ArrayList<>();
     for (PlanPart part : plan.parts()) {
       Column column = new Column(new EntityKey[asks.size()], new Answer[asks.size()]);
-      if (part.link() instanceof PlanPart.Link link) {
+      if (!isWanted.test(columns.size())) {
+        Arrays.fill(column.answers(), missing(part, Feeds.Lag.NONE));
+        columns.add(CompletableFuture.completedFuture(column));
+      } else if (part.link() instanceof PlanPart.Link link) {
         CompletableFuture<Column> source = columns.get(link.part());
         Function<Column, CompletableFuture<Column>> next =
             links ->
@@ -259,7 +302,7 @@ public final class Gatherer {
       }
       column.keys()[row] = CompositeKey.of(keys);
       if (column.keys()[row] == null) {
-        column.answers()[row] = new Answer(Gathered.missing(part), Feeds.Lag.NONE, 0);
+        column.answers()[row] = missing(part, Feeds.Lag.NONE);
       }
     }
     return column;
@@ -368,10 +411,22 @@ public final class Gatherer {
                     .thenAccept(
                         answers -> {
                           for (int i = 0; i < share.rows().size(); i++) {
-                            column.answers()[share.rows().get(i)] = answers.get(i);
+                            column.answers()[share.rows().get(i)] =
+                                noted(part, order, answers.get(i));
                           }
                         })));
     return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)).thenApply(_ -> column);
+  }
+
+  private Answer noted(PlanPart part, Order order, Answer answer) {
+    if (order.kind() == Kind.SCORE) {
+      lagging.note(part, answer.lag().streamMicros(), order.toleratedLag());
+    }
+    return order.isRefusedFor(answer.lag()) ? missing(part, answer.lag()) : answer;
+  }
+
+  private static Answer missing(PlanPart part, Feeds.Lag lag) {
+    return new Answer(Gathered.missing(part), lag, 0);
   }
 
   private static Others join(Plan plan, List<Column> columns, int row) {

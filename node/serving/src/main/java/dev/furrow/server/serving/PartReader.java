@@ -2,6 +2,7 @@ package dev.furrow.server.serving;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.models.Staleness;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
@@ -23,6 +24,7 @@ import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates one part of a plan for some keys, on copies of their shards. */
 final class PartReader {
@@ -47,10 +49,24 @@ final class PartReader {
    * @param instant what a copy must have: the acceptance time, or the snapshot of training
    * @param allowance in bulk, the bytes that values may take on average; otherwise those that one
    *     part's texts may take, or 0 for as many as a request's
+   * @param toleratedLag a part whose stream is further behind is not computed, and its values are
+   *     missing. The caller must refuse for the answer's lag.
    */
-  record Order(Kind kind, long instant, long allowance, DraftViews draft) {
+  record Order(Kind kind, long instant, long allowance, DraftViews draft, long toleratedLag) {
+    Order(Kind kind, long instant, long allowance, DraftViews draft) {
+      this(kind, instant, allowance, draft, ANY_LAG);
+    }
+
     Order(Kind kind, long instant) {
       this(kind, instant, 0, DraftViews.NONE);
+    }
+
+    Order tolerating(long lag) {
+      return new Order(kind, instant, allowance, draft, lag);
+    }
+
+    boolean isRefusedFor(Feeds.Lag lag) {
+      return Staleness.isTooStale(lag.streamMicros(), toleratedLag);
     }
 
     boolean isRationed() {
@@ -67,6 +83,8 @@ final class PartReader {
     /** In bulk work, it costs only its own row. */
     static final Answer GONE = new Answer(Gathered.gone(), Feeds.Lag.NONE, 0);
   }
+
+  static final long ANY_LAG = Long.MAX_VALUE;
 
   /** So that a shard with few of the keys has room for a few long texts. */
   private static final long SPARE_BYTES = 256 << 10;
@@ -117,6 +135,9 @@ final class PartReader {
     out.string(order.kind().name()).int64(order.instant()).varint(order.allowance());
     out.sized(order.draft().encode()).varint(lookups.size());
     lookups.forEach(one -> out.sized(one.key().bytes()).int64(one.eventTime()).int64(one.asOf()));
+    if (order.toleratedLag() != ANY_LAG) {
+      out.varint(order.toleratedLag()); // Last, where a node of 0.5.0 overlooks it.
+    }
     ShardCall<byte[], byte[]> call = order.kind().isBulk() ? inBackground : promptly;
     return ticket
         .call(() -> call.on(shard, order.instant(), out.toArray()))
@@ -126,12 +147,19 @@ final class PartReader {
   private CompletableFuture<Answer> evaluateHere(
       String spec, FedPlan part, ShardStore store, Order order, Lookup lookup, Ticket ticket) {
     Catalog catalog = timeline.catalog();
+    Feeds.Lag lag =
+        order.kind() == Kind.SCORE
+            ? part.feeds().lag(catalog, store, lookup.key(), lookup.asOf())
+            : null;
+    if (lag != null && order.isRefusedFor(lag)) {
+      return CompletableFuture.completedFuture(new Answer(new byte[0], lag, 0));
+    }
     return evaluators.hereIfQuick(
         ticket,
         evaluator ->
             evaluator.prefetch(
                 part.plan(), catalog, store, lookup.key(), lookup.eventTime(), lookup.asOf()),
-        evaluator -> evaluate(evaluator, catalog, part, store, order, lookup),
+        evaluator -> evaluate(evaluator, catalog, part, store, order, lookup, lag),
         order.kind() == Kind.SCORE ? () -> List.of(spec, lookup.key()) : null);
   }
 
@@ -148,7 +176,7 @@ final class PartReader {
     FedPlan compiled = compile(timeline.catalog(), part.spec(), DraftViews.NONE);
     Order order = new Order(Kind.LIVE, lookup.asOf());
     return new Answer(
-        evaluate(evaluators.ofWorker(), timeline.catalog(), compiled, store, order, lookup)
+        evaluate(evaluators.ofWorker(), timeline.catalog(), compiled, store, order, lookup, null)
             .values(),
         compiled.feeds().lag(timeline.catalog(), store, null, lookup.asOf()),
         0);
@@ -158,12 +186,13 @@ final class PartReader {
       int shard, ShardStore store, byte[] body, Ticket ticket) {
     Call call = new Call(store, body);
     Lookup lookup = call.nextLookup();
+    Order order = call.in.remaining() > 0 ? call.order.tolerating(call.in.varint()) : call.order;
     CompletableFuture<FedPlan> part =
         plans.getIfPresent(call.spec) instanceof FedPlan known
             ? CompletableFuture.completedFuture(known)
             : workers.interactive().run(ticket, call::compiled);
     return part.thenComposeAsync(
-            compiled -> evaluateHere(call.spec, compiled, store, call.order, lookup, ticket),
+            compiled -> evaluateHere(call.spec, compiled, store, order, lookup, ticket),
             evaluators.threadsForForwarded(ticket))
         .thenApply(answer -> call.write(answer).toArray());
   }
@@ -224,7 +253,7 @@ final class PartReader {
     void answerNext(FedPlan compiled, Evaluator evaluator) {
       Answer answer;
       try {
-        answer = evaluate(evaluator, catalog, compiled, store, order, nextLookup());
+        answer = evaluate(evaluator, catalog, compiled, store, order, nextLookup(), null);
       } catch (FurrowException e) {
         e.rethrowUnless(ErrorCode.GONE);
         answer = Answer.GONE;
@@ -252,7 +281,8 @@ final class PartReader {
       FedPlan part,
       ShardStore store,
       Order order,
-      Lookup lookup) {
+      Lookup lookup,
+      Feeds.@Nullable Lag knownLag) {
     long began = System.nanoTime();
     EntityKey key = lookup.key();
     long asOf = lookup.asOf();
@@ -271,7 +301,8 @@ final class PartReader {
                 part.plan(), catalog, store, key, lookup.eventTime(), asOf, Inputs.NONE);
     Feeds.Lag lag =
         switch (order.kind()) {
-          case LIVE, SCORE -> part.feeds().lag(catalog, store, key, asOf);
+          case LIVE, SCORE ->
+              knownLag != null ? knownLag : part.feeds().lag(catalog, store, key, asOf);
           case REPLAY, SCORE_SET -> part.feeds().replayedLag(catalog, store, key, asOf);
           case TRAINING ->
               part.feeds().ofTrainingRow(evaluator, catalog, store, key, asOf, order.instant());

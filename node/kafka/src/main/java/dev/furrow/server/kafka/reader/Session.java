@@ -13,6 +13,8 @@ import dev.furrow.server.kafka.client.Clients;
 import dev.furrow.server.kafka.client.Fetches;
 import dev.furrow.server.kafka.client.PinnedConsumer;
 import dev.furrow.server.kafka.client.ReaderRoom;
+import dev.furrow.server.scheduling.Backlog;
+import dev.furrow.server.scheduling.Governor;
 import dev.furrow.timeline.Timeline;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -81,6 +83,7 @@ final class Session implements AutoCloseable {
   private @Nullable Recipients next;
 
   private final long beganAt = System.nanoTime();
+  private final Backlog backlog = new Backlog(Governor.OF_PROCESS, beganAt);
   private long dueAt = beganAt;
   private long caughtUpAt = beganAt;
 
@@ -158,6 +161,7 @@ final class Session implements AutoCloseable {
     ReaderRoom.wantSpare(cursors.stream().anyMatch(Session::needsSpareRoom));
     context.status().undeclared(context.decoder().undeclared());
     long now = System.nanoTime();
+    backlog.note(taken, cursors.isEmpty() ? 0 : cursors.getFirst().backlog(), now);
     stirredAt = taken > 0 || !isSteady() || !opened.isEmpty() ? now : stirredAt;
     cursors.forEach(cursor -> cursor.fetches().expectSilence(isAsleep()));
     hurries =

@@ -1,0 +1,81 @@
+package dev.furrow.server.scheduling;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one event loop does next, by the {@link Governor}'s ranks. It reads no clock.
+ *
+ * <p>Invariant: a request is refused only before its first turn. Its forwards and parts wait their
+ * turn on any node, and end only with its ticket.
+ */
+final class Door {
+  /** Enough to keep a disk busy. More would only queue there, where nothing can be shed. */
+  private static final int MOST_ON_DISK = 24;
+
+  /** What reading a request and sending its answer take, outside any turn. */
+  private static final long SOCKET_NANOS = Duration.ofNanos(25_000).toNanos();
+
+  /** A rest is no shorter than the loop's timer can keep. */
+  private static final long SHORTEST_REST_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** One cold or paused job must not be paid for many times over. */
+  private static final long LONGEST_REST_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** A caller that waits for its answers is slowed enough by this, and must not time out. */
+  private static final long LONGEST_HOLD_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** While writes go first, so many may be callers that wait for answers, and none is refused. */
+  private static final int MOST_HELD = 256;
+
+  final FairQueue queue;
+  final DoorWindow window;
+  private final Governor governor;
+
+  /** When the loop will have rested enough for the work that it has done. */
+  private long restedAt;
+
+  Door(Governor governor, long now) {
+    this.governor = governor;
+    window = new DoorWindow(now);
+    queue = new FairQueue(MOST_ON_DISK, new Overload(this::hasNothingToSpare));
+    restedAt = now;
+  }
+
+  /** The next job, or null if none may run now. One that is shed runs as far as its check. */
+  FairQueue.@Nullable Job poll(long now) {
+    boolean mayRefuse = !governor.putsWritesFirst() || queue.length() > MOST_HELD;
+    if (mayRefuse && queue.shedOne(now) instanceof FairQueue.Job shed) {
+      return shed;
+    }
+    FairQueue.Job job = rests(now) ? null : queue.next(window.hasRoom(now));
+    if (job != null && job.isAdmitted()) {
+      job.ticket().noteQueued(now - job.since());
+    }
+    return job;
+  }
+
+  /** A job has run from {@code began} until now. */
+  void ran(FairQueue.Job job, long began, long now) {
+    long spent = now - began + SOCKET_NANOS;
+    queue.charge(job.ticket(), spent);
+    double share = governor.loopShare();
+    if (share == 1) {
+      restedAt = now;
+    } else if (!job.ticket().wasShed()) {
+      long from = began - restedAt > 0 ? began : restedAt;
+      restedAt = now + Math.min(from - now + (long) (spent / share), LONGEST_REST_NANOS);
+    }
+  }
+
+  private boolean rests(long now) {
+    return restedAt - now > SHORTEST_REST_NANOS
+        && !(queue.oldestNew() instanceof FairQueue.Job oldest
+            && now - oldest.since() > LONGEST_HOLD_NANOS);
+  }
+
+  /** Otherwise a queue may grow only until more loops are put to work. */
+  private boolean hasNothingToSpare() {
+    return governor.isShortOfCpu() || window.isNarrowed();
+  }
+}

@@ -1,0 +1,162 @@
+package dev.furrow.server.scheduling;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Decides what gives way when a node is short of CPU. The streams come first, since without them
+ * every score is stale. Requests that were admitted come next, and new ones last.
+ *
+ * <p>It needs no figure for the node's capacity. While a stream loses ground, it cuts the time that
+ * the event loops may work. Admitted work then waits here, and other nodes' {@link DoorWindow}s
+ * close on hearing of that. Only a {@link Door} refuses anything.
+ *
+ * <p>It reads no clock and starts no thread: those that report give the time. Threads that yield
+ * must call nothing that is synchronized, since the loops would wait for them.
+ */
+public final class Governor {
+  public static final Governor OF_PROCESS = new Governor();
+
+  static final long REVIEW_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** However far behind a stream is, since requests that don't need it must go on. */
+  static final double LEAST_SHARE = 0.1;
+
+  /** A write passes dozens of threads and a read one or two, so equal turns would stop writes. */
+  private static final double STARVED_SHARE = 0.05;
+
+  /** A stream that competes with requests is held about this far behind. */
+  private static final double AIM_SECONDS = 0.3;
+
+  /** The time in which it is to make up what it lags beyond that. */
+  private static final double CATCH_UP_SECONDS = 2;
+
+  /** However far behind it is, it need only go this much faster than its records come. */
+  private static final double MOST_GAIN = 0.15;
+
+  /** Its scores are refused by then, which is cheap, and other streams' need not suffer too. */
+  private static final double LOST_SECONDS = 10;
+
+  /** The shortfall of a stream that needs nothing. */
+  private static final double CONTENT = -AIM_SECONDS / CATCH_UP_SECONDS;
+
+  /** How much of a shortfall one review takes from the loops. More would swing. */
+  private static final double RESPONSE = 0.3;
+
+  private static final long LATE_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** The writes that piled up meanwhile have yet to get through. */
+  private static final long AFTERMATH_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** What was found longer ago than this says nothing of the present. */
+  private static final long MEMORY_NANOS = Duration.ofMillis(500).toNanos();
+
+  /**
+   * How late the steps are that every write takes on this node.
+   *
+   * @param newsNanos the age of the registry's last proof
+   * @param applyingNanos how much of what the registry has accepted its usual copy has yet to apply
+   */
+  public record Delays(long newsNanos, long applyingNanos) {}
+
+  /**
+   * @param part how much faster a step of a stream must go, as a part of its pace
+   */
+  private record Shortfall(double part, long at) {}
+
+  private volatile Supplier<Delays> delays = () -> new Delays(0, 0);
+  private volatile double loopShare = 1;
+  private volatile boolean isShortOfCpu;
+  private volatile boolean putsWritesFirst;
+
+  private final Lately reviewed = new Lately(REVIEW_NANOS);
+  private final Lately remembered = new Lately(MEMORY_NANOS);
+  private final Map<Backlog, Shortfall> streams = new HashMap<>();
+  private final Lately writesStarved = new Lately(AFTERMATH_NANOS);
+  private long ranNanos;
+  private long waitedNanos;
+  private long applyingNanos;
+
+  /** The supplier is asked on an event loop, and only while the node is short of CPU. */
+  public void watch(Supplier<Delays> ofThisNode) {
+    delays = ofThisNode;
+  }
+
+  /** Hears from an event loop how long it has run, and waited for a core, since it last said. */
+  synchronized void noteLoop(long ran, long waited, long now) {
+    ranNanos += ran;
+    waitedNanos += waited;
+    if (!reviewed.holdsAt(now)) {
+      review(now);
+    }
+  }
+
+  /**
+   * Hears from a topic's reader how far behind it is.
+   *
+   * @param growth by how many records its backlog has grown for each that it read
+   */
+  synchronized void noteStream(Backlog reader, long behindNanos, double growth, long now) {
+    forgetOldShortfalls(now);
+    streams.put(reader, new Shortfall(shortfall(behindNanos, growth), now));
+  }
+
+  /** The part of its time for which each event loop may work. */
+  double loopShare() {
+    return loopShare;
+  }
+
+  /** Whether the loops have lately queued for a core, and so no further loop would help. */
+  public boolean isShortOfCpu() {
+    return isShortOfCpu;
+  }
+
+  /** Whether reads wait because the node is starved and the registry's news comes late. */
+  boolean putsWritesFirst() {
+    return putsWritesFirst;
+  }
+
+  private void review(long now) {
+    double share = remembered.holdsAt(now) ? loopShare : 1;
+    reviewed.happened(now);
+    remembered.happened(now);
+    isShortOfCpu = 8 * waitedNanos > ranNanos;
+    Delays late = isShortOfCpu ? delays.get() : new Delays(0, 0);
+    if (waitedNanos > 4 * ranNanos && late.newsNanos() > LATE_NANOS) {
+      writesStarved.happened(now);
+    }
+    ranNanos = 0;
+    waitedNanos = 0;
+    double shortfall = worstShortfall(late.applyingNanos(), now);
+    putsWritesFirst = writesStarved.holdsAt(now);
+    loopShare =
+        putsWritesFirst
+            ? STARVED_SHARE
+            : Math.clamp(share * Math.exp(-RESPONSE * shortfall), LEAST_SHARE, 1);
+  }
+
+  private double worstShortfall(long applying, long now) {
+    double worst = shortfall(applying, (double) (applying - applyingNanos) / REVIEW_NANOS);
+    applyingNanos = applying;
+    forgetOldShortfalls(now);
+    for (Shortfall stream : streams.values()) {
+      worst = Math.max(worst, stream.part());
+    }
+    return isShortOfCpu ? worst : CONTENT;
+  }
+
+  private void forgetOldShortfalls(long now) {
+    streams.values().removeIf(stream -> now - stream.at() > MEMORY_NANOS);
+  }
+
+  private static double shortfall(long behindNanos, double growth) {
+    double behind = behindNanos / 1e9;
+    if (behind < AIM_SECONDS / 2 || behind > LOST_SECONDS) {
+      return CONTENT;
+    }
+    double gain = Math.min((behind - AIM_SECONDS) / CATCH_UP_SECONDS, MOST_GAIN);
+    return Math.clamp(growth + gain, -1, 1);
+  }
+}

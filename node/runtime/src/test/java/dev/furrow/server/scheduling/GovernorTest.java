@@ -1,0 +1,163 @@
+package dev.furrow.server.scheduling;
+
+import static dev.furrow.server.scheduling.SimulatedCluster.CAPACITY;
+import static dev.furrow.server.scheduling.SimulatedCluster.MS;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.server.scheduling.SimulatedCluster.Callers;
+import dev.furrow.server.scheduling.SimulatedCluster.Node;
+import dev.furrow.server.scheduling.SimulatedCluster.Tally;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Governors, doors and windows together, in a {@link SimulatedCluster}. */
+class GovernorTest {
+  private static final double USUAL = 0.6 * CAPACITY;
+
+  @ParameterizedTest
+  @CsvSource({"1, 1.2, 1", "60, 1.2, 2", "1, 1.5, 3", "60, 1.5, 4"})
+  void overloadIsRefusedPromptlyAndIsForgottenOnceItEnds(int teams, double times, long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed);
+    Callers all = cluster.add("team", teams, times * CAPACITY);
+
+    cluster.run(ofMillis(600));
+    assertThat(all.takeTally().refused).isPositive();
+    cluster.run(ofSeconds(4));
+    Tally during = all.takeTally();
+    assertThat(during.answered()).isGreaterThan(4 * CAPACITY * 9 / 10);
+    assertThat(during.p99Millis()).isLessThan(25);
+
+    all.rate = USUAL;
+    cluster.run(ofMillis(100));
+    all.takeTally();
+    cluster.run(ofSeconds(2));
+    Tally after = all.takeTally();
+    assertThat(after.refused).isZero();
+    assertThat(after.p99Millis()).isLessThan(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  void pausesAndBurstsAtOrdinaryLoadLoseNoRequest(int teams) {
+    SimulatedCluster cluster = new SimulatedCluster(teams);
+    Callers all = cluster.add("team", teams, 0.7 * CAPACITY);
+    Random random = new Random(teams);
+
+    for (int trouble = 0; trouble < 30; trouble++) {
+      long until = cluster.now + (trouble % 10 == 0 ? 200 : 50) * MS;
+      switch (trouble % 3) {
+        case 0 -> cluster.nodes.get(random.nextInt(SimulatedCluster.NODES)).pausedUntil = until;
+        case 1 -> cluster.nodes.forEach(node -> node.pausedUntil = until);
+        default -> all.burst(Overload.SMALL_BURST);
+      }
+      cluster.run(ofMillis(800));
+    }
+
+    assertThat(all.takeTally().refused).isZero();
+  }
+
+  @Test
+  void scoresThatWaitWithoutWorkingAreNotHeldBack() {
+    SimulatedCluster cluster = new SimulatedCluster(5);
+    Callers durable = cluster.add("team", 60, USUAL);
+    durable.idleNanos = 80 * MS;
+
+    cluster.run(ofSeconds(1));
+    cluster.nodes.getFirst().pausedUntil = cluster.now + 50 * MS;
+    cluster.run(ofSeconds(1));
+    assertThat(durable.takeTally().refused).isZero();
+    cluster.run(ofSeconds(1));
+    assertThat(durable.takeTally().p99Millis()).isLessThan(85);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void teamsWithinTheirShareLoseNothingToThoseThatAreOverIt(int greedyTeams) {
+    SimulatedCluster cluster = new SimulatedCluster(greedyTeams);
+    Callers light = cluster.add("light", 50, 0.3 * CAPACITY);
+    Callers greedy = cluster.add("greedy", greedyTeams, 1.5 * CAPACITY);
+
+    cluster.run(ofSeconds(5));
+
+    Tally ofLight = light.takeTally();
+    assertThat(ofLight.refused).isZero();
+    assertThat(ofLight.p99Millis()).isLessThan(15);
+    assertThat(greedy.takeTally().answered()).isGreaterThan(5 * CAPACITY / 2);
+  }
+
+  /** With one thread's share it would get half of the core, and be 5 s behind after 17. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  void aReaderThatNeedsMostOfItsCoreStaysFreshWhileScoresGoOn(int teams) {
+    SimulatedCluster cluster = new SimulatedCluster(teams);
+    Callers all = cluster.add("team", teams, 0.8 * CAPACITY);
+    Node reader = cluster.nodes.getFirst();
+    reader.streamNeeds = 0.7;
+
+    for (int second = 0; second < 20; second++) {
+      cluster.run(ofSeconds(1));
+      assertThat(reader.streamLagMillis()).isLessThan(1_500);
+      Tally tally = all.takeTally();
+      assertThat(tally.answered()).isGreaterThan(CAPACITY / 8);
+      // Each door first bears a burst's worth, and they are overloaded one after another.
+      assertThat(tally.p99Millis()).isLessThan(second < 3 ? 300 : 30);
+    }
+  }
+
+  @Test
+  void aStreamThatCannotBeSavedIsGivenUp() {
+    SimulatedCluster cluster = new SimulatedCluster(6);
+    Callers all = cluster.add("team", 60, 0.3 * CAPACITY);
+    cluster.nodes.getFirst().streamNeeds = 3;
+
+    cluster.run(ofSeconds(10));
+    all.takeTally();
+    cluster.run(ofSeconds(2));
+
+    assertThat(all.takeTally().refused).isZero();
+  }
+
+  @Test
+  void writesGoFirstOnlyWhileTheNodeIsBothStarvedAndBehindTheRegistry() {
+    Governor governor = new Governor();
+    governor.noteLoop(MS, 9 * MS, 0);
+    assertThat(governor.loopShare()).isOne();
+
+    governor.watch(() -> new Governor.Delays(1_000 * MS, 0));
+    governor.noteLoop(MS, MS, 100 * MS);
+    assertThat(governor.loopShare()).isOne();
+    governor.noteLoop(MS, 9 * MS, 200 * MS);
+    assertThat(governor.loopShare()).isLessThan(Governor.LEAST_SHARE);
+
+    governor.noteLoop(MS, MS, 2_000 * MS);
+    assertThat(governor.loopShare()).isOne();
+  }
+
+  @Test
+  void aStarvedNodeHoldsReadsBrieflyAndRefusesNoCallerThatWaits() {
+    SimulatedCluster cluster = new SimulatedCluster(7);
+    Callers all = cluster.add("team", 1, 0);
+    for (Node node : cluster.nodes) {
+      node.governor.watch(() -> new Governor.Delays(1_000 * MS, 0));
+    }
+    all.burst(400);
+    int answered = 0;
+
+    for (int round = 0; round < 1_000; round++) {
+      cluster.nodes.forEach(node -> node.governor.noteLoop(0, 1_000 * MS, cluster.now));
+      cluster.run(ofMillis(10));
+      Tally tally = all.takeTally();
+      assertThat(tally.refused).isZero();
+      assertThat(tally.latencies.longStream()).allMatch(nanos -> nanos < 1_000 * MS);
+      answered += tally.answered();
+      all.burst(tally.answered());
+    }
+
+    assertThat(answered).isBetween(1_000, 10 * CAPACITY / 4);
+  }
+}
