@@ -43,7 +43,11 @@ So no batch is served, and that took one field. The price is that lost records n
 ## Heartbeats
 
 A heartbeat has only the time. My first rule took off the delay between the last change's commit and its sending. A tester (a model) broke that with the real connector: 10,000 insertions were all "sent" by 20.2 s, and at 21.9 s the topic had 9,269, while two later heartbeats had arrived.
-Connect's producer queues by partition. Now a partition's watermark stays at its last record until a heartbeat comes half a second after it. A connector that is behind while this table is idle still can't be seen.
+Connect's producer queues by partition. Now a partition's watermark stays at its last record until a heartbeat comes half a second after it.
+
+That left a connector which is behind while this table is idle. We slowed a real one, gave it 20,000 changes of another table, and deleted a payment: six seconds later the sum was 9,100 for 100, unmarked.
+Debezium's own heartbeat can't show this, so we stopped reading it. The connector must now have a `heartbeat.action.query`, whose change queues in the log behind all others, and the watermark is the time of its commit.
+The guess from the last change's delay went with it. The price is one more setting, a write a second, and a database that is no read-only replica.
 
 ## What the tests found
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name its {@code topic.prefix}
  * @param table the database's, as its last one to three names
- * @param heartbeats a topic, as is {@code notifications}
+ * @param heartbeats the topic of the changes that its {@code heartbeat.action.query} makes
  * @param viewId the column that tells a view's rows apart; null for a source
  * @param since when the table became a mirror
  * @param hasSwept whether every shard has swept a snapshot or truncation

@@ -89,6 +89,13 @@ final class ConnectorChecks {
         "1000",
         "a stopped connector looks like an idle table");
     expect(
+        "heartbeat.action.query",
+        query -> !query.isEmpty(),
+        value("connector.class").matches(".*(mysql|mariadb|oracle|sqlserver).*")
+            ? "UPDATE heartbeat SET beats = beats + 1"
+            : "SELECT pg_logical_emit_message(true, 'heartbeat', '')",
+        "a connector that is behind its database looks like an idle table");
+    expect(
         "notification.enabled.channels",
         channels -> items(channels).contains("sink"),
         "sink",

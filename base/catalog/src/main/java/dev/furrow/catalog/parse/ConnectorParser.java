@@ -4,13 +4,15 @@ import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.core.Times;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@code format: debezium} adds to a table's definition. */
 final class ConnectorParser {
   static final String FORMAT = "debezium";
 
-  private static final List<String> OWN_KEYS = List.of("encoding", "connector", "table");
+  private static final List<String> OWN_KEYS =
+      List.of("encoding", "connector", "table", "heartbeat_topic");
 
   private ConnectorParser() {}
 
@@ -56,7 +58,10 @@ final class ConnectorParser {
     return new Connector(
         name,
         kafka.optional("table").map(ConnectorParser::text).orElseGet(() -> tableOf(kafka, name)),
-        heartbeatsOf(settings, name),
+        kafka
+            .optional("heartbeat_topic")
+            .map(ConnectorParser::text)
+            .orElseGet(() -> messagesOf(settings, name)),
         text(
             settings
                 .optional("notification.sink.topic.name")
@@ -90,18 +95,14 @@ final class ConnectorParser {
     return topic.substring(prefix.length() + 1);
   }
 
-  private static String heartbeatsOf(Element settings, String name) {
-    String prefix =
-        settings
-            .optional("topic.heartbeat.prefix")
-            .or(() -> settings.optional("heartbeat.topics.prefix"))
-            .map(ConnectorParser::text)
-            .orElse("__debezium-heartbeat");
-    refuse(
-        settings,
-        List.of("topic.heartbeat.name"),
-        "another connector's heartbeats would pass for this one's; remove this from the connector");
-    return prefix + "." + name;
+  private static String messagesOf(Element settings, String name) {
+    Element query = settings.required("heartbeat.action.query");
+    if (!query.text().toLowerCase(Locale.ROOT).contains("pg_logical_emit_message")) {
+      throw query.error(
+          "name the topic of the table that this changes, as in `heartbeat_topic: %s.shop.heartbeat` under `kafka`"
+              .formatted(name));
+    }
+    return name + ".message";
   }
 
   private static String text(Element value) {

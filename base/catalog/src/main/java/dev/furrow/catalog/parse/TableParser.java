@@ -246,6 +246,7 @@ final class TableParser {
         "encoding",
         "connector",
         "table",
+        "heartbeat_topic",
         "schema_registry",
         "start_from",
         "keyed_by_entity",

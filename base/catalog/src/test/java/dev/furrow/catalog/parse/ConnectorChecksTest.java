@@ -21,6 +21,7 @@ class ConnectorChecksTest {
     settings.put("notification.sink.topic.name", "db.notifications");
     settings.put("notification.enabled.channels", "log, sink");
     settings.put("heartbeat.interval.ms", "1000");
+    settings.put("heartbeat.action.query", "SELECT pg_logical_emit_message(true, user, user)");
     settings.put("skipped.operations", "none");
     settings.put("event.converting.failure.handling.mode", "FAIL");
     settings.put("decimal.handling.mode", "string");
@@ -46,6 +47,7 @@ class ConnectorChecksTest {
           heartbeat.interval.ms                     | 0              | set `heartbeat.interval.ms: 1000`
           heartbeat.interval.ms                     | 10000000000000 | set `heartbeat.interval.ms: 1000`
           heartbeat.interval.ms                     | 2001           | set `heartbeat.interval.ms: 1000`
+          heartbeat.action.query                    | UPDATE b SET n | heartbeat.action.query: name the topic of the table that this changes
           notification.enabled.channels             | log            | set `notification.enabled.channels: sink`
           value.converter.replace.null.with.default | true           | set `value.converter.replace.null.with.default: false`
           decimal.handling.mode                     | double         | set `decimal.handling.mode: string`
@@ -74,6 +76,7 @@ class ConnectorChecksTest {
         .hasMessageContainingAll(
             "skipped.operations: none",
             "heartbeat.interval.ms: 1000",
+            "heartbeat.action.query: SELECT pg_logical_emit_message(true,",
             "notification.enabled.channels: sink",
             "event.converting.failure.handling.mode: fail",
             "value.converter: org.apache.kafka.connect.json.JsonConverter",

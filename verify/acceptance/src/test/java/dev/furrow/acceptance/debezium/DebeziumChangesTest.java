@@ -90,7 +90,7 @@ class DebeziumChangesTest {
     TABLES.get(Change.UPDATE_AFTER_LOAD).loadExport();
     TABLES.get(Change.DELETION_AFTER_LOAD).loadExport();
     make(/* unseen= */ false);
-    changedBy = PIPELINE.flush(CONNECTOR);
+    changedBy = Times.wallClock();
   }
 
   private static void make(boolean unseen) {

@@ -89,10 +89,42 @@ class DebeziumFaultsTest {
         COMMIT;
         """);
 
-    table.assertEqualsSql(PIPELINE.flush("erasure") + 5 * Times.SECOND);
+    table.assertEqualsSql(Times.wallClock() + 5 * Times.SECOND);
     assertThat(table.read(7).values())
         .extracting(value -> value.value().asDouble())
         .containsExactly(1.0, 640.0, 640.0);
+  }
+
+  @Test
+  void aConnectorThatIsBehindWithAnotherTablePassesNoOldValueForCurrent() {
+    Payments other = new Payments(PIPELINE, "behind", "other");
+    other.sql("CREATE TABLE brake (seconds real PRIMARY KEY); INSERT INTO brake VALUES (0)");
+    Map<String, String> settings = PIPELINE.settings("behind", "behind");
+    // The query runs between two changes, so its sleep slows the connector and not its heartbeats.
+    settings.put("heartbeat.interval.ms", "200");
+    settings.merge("heartbeat.action.query", ", pg_sleep(seconds) FROM brake", String::concat);
+    Payments table = follow("behind", settings);
+
+    other.sql("UPDATE brake SET seconds = 0.5");
+    eventually()
+        .until(
+            () ->
+                !other
+                    .sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+                    .isEmpty());
+    other.sql(
+        "SELECT pg_logical_emit_message(false, 'out of turn', '') FROM generate_series(1, 40)");
+    other.sql("INSERT INTO @ SELECT n, 1, now(), 1 FROM generate_series(101, 20100) n");
+    table.sql("DELETE FROM @ WHERE id = 1");
+    long deletedBy = Times.wallClock();
+    eventually().until(() -> table.read(1).asOf() > deletedBy + 6 * Times.SECOND);
+
+    assertThat(PIPELINE.recordsIn(table.topic(settings)))
+        .as("the deletion waits")
+        .isEqualTo(SNAPSHOT);
+    assertThat(table.served(1)).isEqualTo("marked marked marked");
+    other.sql("UPDATE brake SET seconds = 0");
+    table.assertEqualsSql(deletedBy);
   }
 
   private static Payments follow(String schema, Map<String, String> settings) {

@@ -55,7 +55,7 @@ class FlattenedConnectorTest {
     table.apply(table.following(whole));
     table.assertEqualsSql(Times.wallClock());
     table.sql("UPDATE @ SET borrower = 1 WHERE id = 3");
-    table.assertEqualsSql(PIPELINE.flush("db"));
+    table.assertEqualsSql(Times.wallClock());
 
     List<String> features = wrong.values().stream().map(Reading.Value::feature).toList();
     ReadRequest again = ReadRequest.of(EntityKey.of(2), features).withAsOf(wrong.asOf());

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Times;
 import dev.furrow.local.KafkaBroker;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,6 +49,7 @@ final class Pipeline implements BeforeAllCallback, AfterEachCallback, AfterAllCa
   Map<String, String> settings(String name, String schema) {
     Map<String, String> all = new HashMap<>(address(name, schema));
     all.put("heartbeat.interval.ms", "1000");
+    all.put("heartbeat.action.query", "SELECT pg_logical_emit_message(true, 'heartbeat', '')");
     all.put("notification.enabled.channels", "sink");
     all.put("notification.sink.topic.name", name + ".notifications");
     all.put("skipped.operations", "none");
@@ -103,14 +103,6 @@ final class Pipeline implements BeforeAllCallback, AfterEachCallback, AfterAllCa
     database.sql("SELECT pg_drop_replication_slot('%s')".formatted(name));
     connect.call("PUT", "/connectors/" + name + "/resume", Map.of());
     awaitStreaming(name);
-  }
-
-  /** Returns a time by which a connector had sent every change that was made before this call. */
-  long flush(String name) {
-    long before = recordsIn(name + ".message");
-    database.sql("SELECT pg_logical_emit_message(true, 'flush', '')");
-    eventually().until(() -> recordsIn(name + ".message") > before);
-    return Times.wallClock();
   }
 
   long recordsIn(String topic) {

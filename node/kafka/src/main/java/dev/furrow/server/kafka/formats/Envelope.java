@@ -53,20 +53,40 @@ record Envelope(JsonNode tree) {
       return ChangeStamp.unlogged(kind, isOfView, sentAt, 0);
     }
     long[] position = position();
-    // Oracle's own time is that of the statement.
-    long madeAt =
-        source().hasNonNull("commit_ts_ms")
-            ? micros(source().path("commit_ts_ms"))
-            : timeIn(source());
+
     return new ChangeStamp(
         kind,
         isOfView,
         ChangeStamp.OUT_OF_TURN,
         sentAt,
-        madeAt,
+        madeAt(),
         position[0],
         position[1],
         position[2]);
+  }
+
+  /**
+   * For a heartbeat that has passed through the database's log, a time by which every change that
+   * was committed has been sent. Any other record shows nothing.
+   */
+  long committedBy(Connector connector) {
+    boolean isInLogOrder =
+        switch (op()) {
+          case "c", "u", "d" -> true;
+          // Outside a transaction, a message has the connector's time in place of a commit's.
+          case "m" -> source().hasNonNull("txId");
+          default -> false;
+        };
+    return isInLogOrder && text("name").equals(connector.name())
+        ? Math.min(madeAt(), timeIn(tree))
+        : Times.BEGINNING;
+  }
+
+  /** Oracle's own time is that of the statement. */
+  private long madeAt() {
+    return source().hasNonNull("commit_ts_ms")
+        ? micros(source().path("commit_ts_ms"))
+        : timeIn(source());
   }
 
   /** The notifications of a snapshot go by these names, so a mistake would hide it. */
@@ -140,8 +160,8 @@ record Envelope(JsonNode tree) {
     };
   }
 
-  /** The time in a record, a heartbeat or a {@code source}. */
-  static long timeIn(JsonNode object) {
+  /** The time in a record or its {@code source}. */
+  private static long timeIn(JsonNode object) {
     long coarse = micros(object.path("ts_ms"));
     return coarse + Math.floorMod(object.path("ts_us").asLong(0), Times.MILLISECOND);
   }

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.formats;
 
+import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.RowReader;
@@ -31,9 +32,9 @@ public final class SignalDecoder implements AutoCloseable {
     format = new RecordFormat(assignment, RowReader.Scope.ENTITY, registry);
   }
 
-  /** When it was sent. Throws BAD_INPUT for any other record. */
-  public long heartbeat(ByteBuffer value) {
-    return Envelope.timeIn(format.outline(value).tree());
+  /** See {@link Envelope#committedBy}. Throws BAD_INPUT for a record that is no change. */
+  public long heartbeat(ByteBuffer value, Connector connector) {
+    return new Envelope(format.outline(value).tree()).committedBy(connector);
   }
 
   /** Null for any other record. It throws if the record may be one, but can't be read. */

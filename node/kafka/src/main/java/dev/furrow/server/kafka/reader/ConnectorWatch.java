@@ -79,7 +79,7 @@ final class ConnectorWatch implements AutoCloseable {
     return snapshot;
   }
 
-  /** A time by which the connector had sent all that it had. */
+  /** The connector has sent every change that was committed by this time. */
   long[] promises() {
     return new long[] {vouchedThrough};
   }
@@ -106,7 +106,11 @@ final class ConnectorWatch implements AutoCloseable {
       for (long heardAt = System.nanoTime(); !closed; ) {
         long beat = Times.BEGINNING;
         for (ByteBuffer value : beats.poll()) {
-          beat = Math.max(beat, Math.min(beats.decoder.heartbeat(value), clock.getAsLong()));
+          beat =
+              Math.max(
+                  beat, Math.min(beats.decoder.heartbeat(value, connector), clock.getAsLong()));
+        }
+        if (beat != Times.BEGINNING) {
           heardAt = System.nanoTime();
         }
         readToEnd(notes);
@@ -150,7 +154,7 @@ final class ConnectorWatch implements AutoCloseable {
           .formatted(Times.format(last.sentAt()));
     }
     return isSilent
-        ? "%s gets no heartbeats, so the table is stale; check that the connector runs"
+        ? "%s gets no heartbeats, so the table is stale; check that the connector runs, is not behind its database, and can run its heartbeat.action.query"
             .formatted(connector.heartbeats())
         : null;
   }

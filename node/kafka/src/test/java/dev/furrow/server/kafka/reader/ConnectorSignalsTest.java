@@ -28,14 +28,6 @@ class ConnectorSignalsTest {
   }
 
   @Test
-  void aConnectorThatIsBehindItsDatabaseHoldsEveryPartitionBack() {
-    lag.note(change(NOW - Times.HOUR, NOW), NOW);
-
-    assertThat(lag.watermark(1, NOW + Times.SECOND)).isLessThan(NOW - 59 * Times.MINUTE);
-    assertThat(lag.watermark(1, NOW + Times.MINUTE)).isEqualTo(NOW + Times.MINUTE);
-  }
-
-  @Test
   void onlyAWholeSnapshotOfItsOwnTableAndConnectorEnds() {
     note("db", "STARTED", "", 1);
     note("db", "TABLE_SCAN_COMPLETED", "public.prepayments", 2);
