@@ -91,6 +91,9 @@ public enum MessageType {
   BUILD_SUMMARIES(99, Lane.BULK),
   /** To a round's builder, from level 6 on: do you have these rows? */
   COMPARE_ROWS(100, Lane.BULK),
+  /** Between copies, from level 6 on: do you have this segment's checkpoints, or will you soon? */
+  OFFER_CHECKPOINTS(101, Lane.BULK),
+  READ_CHECKPOINTS(102, Lane.BULK),
 
   // The archive, purges and crashes
   FETCH_FOR_MODEL(105, Lane.DATA),

@@ -12,12 +12,19 @@ import dev.furrow.store.Block;
 import dev.furrow.store.Segment;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;
+import dev.furrow.store.SharedSegment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps partial aggregates of large blocks for the {@linkplain WantedViews wanted views}. One
  * serves a whole node, as the {@link SegmentHook} of its storage.
  *
- * <p>A checkpoint is a pure function of immutable blocks. It never changes an answer, so each copy
- * builds its own, whenever it likes.
+ * <p>A checkpoint is a pure function of immutable blocks. It never changes an answer, so a copy may
+ * build its own whenever it likes, or {@linkplain CheckpointExchange take another's}.
  */
 public final class Checkpoints implements SegmentHook {
   /** How many of a store's segments have the checkpoints that they should have. */
@@ -40,7 +47,16 @@ public final class Checkpoints implements SegmentHook {
   /** How many checkpoints were compared with their rows, and how many were damaged or differed. */
   public record Verification(long checked, long wrong) {}
 
+  /**
+   * About so many of another copy's checkpoints are checked in each file, or one in 64 if fewer.
+   */
+  private static final double MOST_CHECKED = 64;
+
+  private static final double CHECKED_SHARE = 1.0 / 64;
+
   private final WantedViews<CheckpointPlan> wanted;
+  private final CheckpointExchange exchange = new CheckpointExchange();
+  private final LongAdder fetchedFiles = new LongAdder();
 
   /** Takes the source of the node's newest catalog. */
   public Checkpoints(Supplier<Catalog> catalog) {
@@ -50,6 +66,50 @@ public final class Checkpoints implements SegmentHook {
   @Override
   public void beforeVisible(Segment segment) {
     complete(segment, Times.NEVER);
+  }
+
+  @Override
+  public void beforeVisible(SharedSegment shared) {
+    Segment segment = shared.segment();
+    CheckpointPlan plan = wanted.plans().get(segment.tableId());
+    if (plan == null || segment.largeBlockCount() == 0) {
+      beforeVisible(segment);
+    } else if (exchange.takeOrBuild(
+        shared, draft -> adopt(segment, plan, draft), () -> beforeVisible(segment))) {
+      fetchedFiles.increment();
+    }
+  }
+
+  public CheckpointExchange exchange() {
+    return exchange;
+  }
+
+  /** How many segments have got their checkpoints from another copy. */
+  public long fetchedFiles() {
+    return fetchedFiles.sum();
+  }
+
+  /** Gives a new segment another copy's file, if it has the wanted measures and passes a check. */
+  private boolean adopt(Segment segment, CheckpointPlan plan, Path draft) {
+    Path path = Sidecars.path(segment, 0);
+    try {
+      Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+      Sidecars files = Sidecars.open(segment);
+      segment.attach(files);
+      if (files.size() == 1 && Arrays.equals(files.layout().encode(), plan.layout().encode())) {
+        double share = Math.min(CHECKED_SHARE, MOST_CHECKED / segment.largeBlockCount());
+        new Sampler(share, new SplittableRandom()).sampleOneAtLeast(segment);
+        if (!files.isDamaged()) {
+          return true;
+        }
+      }
+      files.close();
+      segment.attach(Sidecars.NONE);
+      Files.delete(path);
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
@@ -150,10 +210,16 @@ public final class Checkpoints implements SegmentHook {
     private final RandomGenerator random;
     private long checked;
     private long wrong;
+    private int leastChecked;
 
     Sampler(double share, RandomGenerator random) {
       this.share = share;
       this.random = random;
+    }
+
+    void sampleOneAtLeast(Segment segment) {
+      leastChecked = 1;
+      sample(segment);
     }
 
     void sample(Segment segment) {
@@ -166,7 +232,7 @@ public final class Checkpoints implements SegmentHook {
       segment.forEachRun(
           run -> {
             for (int first = 0; first < run.size() && !files.isDamaged(); first++) {
-              if (random.nextDouble() < share) {
+              if (random.nextDouble() < share || checked < leastChecked) {
                 check(tree, files, run, first);
               }
             }

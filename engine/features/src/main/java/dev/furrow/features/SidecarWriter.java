@@ -46,7 +46,7 @@ final class SidecarWriter {
   static Sidecars build(Segment segment, Order order) throws IOException {
     int number = order.kept().size();
     Path path = Sidecars.path(segment, number);
-    Path draft = segment.sidecar(Sidecar.FILE_NAME + ".draft");
+    Path draft = Sidecars.draftPath(segment);
     try {
       boolean isEmpty = segment.largeBlockCount() == 0 || write(segment, order, draft) == 0;
       Sidecars replaced = Sidecars.of(segment);

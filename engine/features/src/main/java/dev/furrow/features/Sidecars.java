@@ -65,6 +65,11 @@ final class Sidecars implements AutoCloseable {
     return segment.sidecar(Sidecar.FILE_NAME + (number == 0 ? "" : "-" + number));
   }
 
+  /** Where a file is written before it is moved into place. */
+  static Path draftPath(Segment segment) {
+    return segment.sidecar(Sidecar.FILE_NAME + ".draft");
+  }
+
   Sidecars with(Sidecar added) {
     List<Sidecar> all = new ArrayList<>(List.of(files));
     all.add(added);

@@ -11,4 +11,9 @@ public interface SegmentHook {
    * passed here soon after.
    */
   void beforeVisible(Segment segment);
+
+  /** Called in place of the other, on a thread that may wait for the shard's other copies. */
+  default void beforeVisible(SharedSegment shared) {
+    beforeVisible(shared.segment());
+  }
 }

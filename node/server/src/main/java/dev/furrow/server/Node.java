@@ -59,6 +59,7 @@ import dev.furrow.server.jobs.DiskWatch;
 import dev.furrow.server.jobs.Foresight;
 import dev.furrow.server.jobs.HorizonMover;
 import dev.furrow.server.jobs.Nightly;
+import dev.furrow.server.jobs.PeerCheckpoints;
 import dev.furrow.server.jobs.PeerFiles;
 import dev.furrow.server.jobs.ZoneRulesReporter;
 import dev.furrow.server.kafka.KafkaIngest;
@@ -221,6 +222,7 @@ final class Node implements AutoCloseable {
     routes = new Routes(timeline);
     PeerFiles peerFiles =
         own(new PeerFiles(self, transport, timeline, shards, metrics, storage.upkeep()));
+    PeerCheckpoints.connect(checkpoints, transport, timeline::catalog, peerFiles, metrics);
     var stale = new StaleStores(self.name(), transport, timeline, shards, archive);
     archiveKeeper =
         own(new ArchiveKeeper(self.name(), timeline, shards, archive, peerFiles, stale, metrics));

@@ -70,6 +70,8 @@ class SharedFilesTest {
               return sum("furrow_runs_fetched_total") > 0 && sum("furrow_runs_unagreed") == 0;
             });
 
+    assertThat(sum("furrow_checkpoints_fetched_total")).isPositive();
+
     CLUSTER.nodes().kill(CLUSTER.nodes().nodes().getLast().name());
     live.removeLast();
     assertThat(fetchedInRounds(3)).isPositive();

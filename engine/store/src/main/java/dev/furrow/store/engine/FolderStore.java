@@ -29,6 +29,7 @@ import dev.furrow.store.Rounds;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.Segment;
 import dev.furrow.store.ShardStore;
+import dev.furrow.store.SharedSegment;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.StoreFiles;
@@ -91,7 +92,7 @@ public final class FolderStore implements ShardStore {
   private final Compactor compactor;
   private final Trimmer trimmer;
   private final SummaryShelf summaries;
-  private final StoreFiles files;
+  private final FolderFiles files;
   private final Archiver archived;
   private final Purger purger;
 
@@ -118,6 +119,7 @@ public final class FolderStore implements ShardStore {
             tables,
             health,
             storage.hook(),
+            this::share,
             storage.upkeep(),
             storage.archive(),
             storage.fileBytes());
@@ -182,6 +184,10 @@ public final class FolderStore implements ShardStore {
   @Override
   public EarlierAttempt earlierAttempt(ShardWrite write, long acceptedAt) {
     return applier.earlierAttempt(write, acceptedAt);
+  }
+
+  private SharedSegment share(SegmentFile segment) {
+    return files.share(segment);
   }
 
   private void dropSiblingsCounts() {

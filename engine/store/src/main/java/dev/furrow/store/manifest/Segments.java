@@ -7,7 +7,9 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.ListedRun;
 import dev.furrow.store.PurgeProgress;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.SegmentHook;
+import dev.furrow.store.SharedSegment;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.Upkeep;
 import dev.furrow.store.block.Dictionaries;
@@ -64,6 +66,7 @@ public final class Segments {
   private final Tables tables;
   private final Health health;
   private final SegmentHook hook;
+  private final Function<SegmentFile, SharedSegment> sharing;
   private final Upkeep upkeep;
   private final ArchiveCache archive;
   private final long fileBytes;
@@ -84,6 +87,7 @@ public final class Segments {
       Tables tables,
       Health health,
       SegmentHook hook,
+      Function<SegmentFile, SharedSegment> sharing,
       Upkeep upkeep,
       ArchiveCache archive,
       long fileBytes)
@@ -92,6 +96,7 @@ public final class Segments {
     this.tables = tables;
     this.health = health;
     this.hook = hook;
+    this.sharing = sharing;
     this.upkeep = upkeep;
     this.archive = archive;
     this.fileBytes = fileBytes;
@@ -249,7 +254,7 @@ public final class Segments {
           writer,
           isStreamed && !isClosed,
           keptOf(table, parts));
-      Run run = new Run(openNew(table, writer.finish()).files(), parts);
+      Run run = new Run(openNew(table, writer.finish(), isClosed && isStreamed).files(), parts);
       upkeep.countSettled(writer.settledRows());
       return run;
     } catch (IOException | RuntimeException e) {
@@ -340,9 +345,16 @@ public final class Segments {
   }
 
   private Run openNew(StoreTable table, List<SegmentInfo> infos) throws IOException {
+    return openNew(table, infos, /* isClosed= */ false);
+  }
+
+  private Run openNew(StoreTable table, List<SegmentInfo> infos, boolean isClosed)
+      throws IOException {
     Run run = open(table, infos, new Dictionaries(), health);
     run.files().forEach(SegmentFile::records); // so that no request has to open them
-    run.files().forEach(this::runHook);
+    // A round's summaries wait for the runs within it, so those wait for no other copy.
+    boolean isShared = isClosed && run.maxAccepted() - run.minAccepted() > Rounds.LENGTH;
+    run.files().forEach(file -> runHook(file, isShared));
     return run;
   }
 
@@ -520,8 +532,14 @@ public final class Segments {
   }
 
   public void runHook(SegmentFile segment) {
+    runHook(segment, /* isShared= */ false);
+  }
+
+  private void runHook(SegmentFile segment, boolean isShared) {
     try {
-      if (segment.tableId() >= 0) {
+      if (segment.tableId() >= 0 && isShared) {
+        hook.beforeVisible(sharing.apply(segment));
+      } else if (segment.tableId() >= 0) {
         hook.beforeVisible(segment);
       }
     } catch (RuntimeException e) {

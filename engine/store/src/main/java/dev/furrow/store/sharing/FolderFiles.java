@@ -7,7 +7,9 @@ import dev.furrow.store.FileSet;
 import dev.furrow.store.ListedRun;
 import dev.furrow.store.Loads;
 import dev.furrow.store.RowComparison;
+import dev.furrow.store.Segment;
 import dev.furrow.store.ShardStore;
+import dev.furrow.store.SharedSegment;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreFiles;
 import dev.furrow.store.SummaryOffer;
@@ -22,6 +24,7 @@ import dev.furrow.store.compaction.Compactor;
 import dev.furrow.store.manifest.Segments;
 import dev.furrow.store.read.LongReads;
 import dev.furrow.store.segment.Run;
+import dev.furrow.store.segment.SegmentFile;
 import dev.furrow.store.summary.Inspection;
 import dev.furrow.store.summary.SummarisedRuns;
 import dev.furrow.store.summary.SummaryShelf;
@@ -114,6 +117,36 @@ public final class FolderFiles implements StoreFiles {
   @Override
   public boolean canRead(FileSet files) {
     return tables.get(files.tableId()).dictionaries().startWith(files.codes());
+  }
+
+  /** Describes a segment that this copy has just written. */
+  public SharedSegment share(SegmentFile segment) {
+    return new SharedSegment() {
+      @Override
+      public Segment segment() {
+        return segment;
+      }
+
+      @Override
+      public String sha256() {
+        return segment.info().sha256();
+      }
+
+      @Override
+      public long someHash() {
+        return segment.info().hashes().min();
+      }
+
+      @Override
+      public List<FileSet.Codes> codes() {
+        return tables.get(segment.tableId()).dictionaries().savedCodes();
+      }
+
+      @Override
+      public void prepareFor(FileSet files) {
+        FolderFiles.this.prepareFor(files);
+      }
+    };
   }
 
   /** A file may be kept only once the codes in it outlast a crash. */

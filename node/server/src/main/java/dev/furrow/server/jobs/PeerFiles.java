@@ -35,12 +35,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Serves this node's {@link StoreFiles} to the other copies, and has its runs agree with theirs.
  */
 public final class PeerFiles implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration ANSWER_WITHIN = Duration.ofSeconds(5);
   private static final Duration PAUSE = Duration.ofSeconds(5);
 
   /** A member that was away, or still merging, may soon list the same runs. */
@@ -60,6 +62,7 @@ public final class PeerFiles implements AutoCloseable {
   private final Counter fetchedRuns;
   private final Map<ShardStore, Side> sides = Collections.synchronizedMap(new WeakHashMap<>());
   private final Periodic schedule;
+  private final Executor threads;
 
   /** They never wait for a peer, whose upkeep may be waiting for them. */
   private final ExecutorService pool =
@@ -78,7 +81,7 @@ public final class PeerFiles implements AutoCloseable {
     this.shards = shards;
     fetchedRuns = metrics.counter("furrow.runs.fetched");
     Gauge.builder("furrow.runs.unagreed", this::unagreed).register(metrics);
-    Executor threads = upkeep.counting(pool);
+    threads = upkeep.counting(pool);
     transport.on(
         MessageType.READ_SHARED_FILE,
         (_, body) -> CompletableFuture.supplyAsync(() -> read(new Bytes.Reader(body)), threads));
@@ -146,6 +149,37 @@ public final class PeerFiles implements AutoCloseable {
     return Futures.attempt(
         () ->
             transport.call(Addresses.of(timeline.catalog().node(node)), type, body, CALL_TIMEOUT));
+  }
+
+  /** Asks again for as long as the node answers that it is {@linkplain #orStillAtWork at work}. */
+  CompletableFuture<byte[]> askUntilDone(
+      String node, MessageType type, byte[] body, Duration limit) {
+    if (!limit.isPositive()) {
+      return CompletableFuture.failedFuture(FurrowException.unavailable(node + " took too long"));
+    }
+    return call(node, type, body)
+        .thenComposeAsync(
+            reply ->
+                reply.length == 0
+                    ? askUntilDone(node, type, body, limit.minus(ANSWER_WITHIN))
+                    : CompletableFuture.completedFuture(reply),
+            Thread::startVirtualThread);
+  }
+
+  /** An answer, or an empty one if that takes so long that the asker might give up. */
+  static CompletableFuture<byte[]> orStillAtWork(CompletableFuture<byte[]> answer) {
+    return answer
+        .copy()
+        .completeOnTimeout(Transport.EMPTY, ANSWER_WITHIN.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  /** The threads that read files for peers. */
+  Executor lending() {
+    return threads;
+  }
+
+  String self() {
+    return self;
   }
 
   /** In order of name. */

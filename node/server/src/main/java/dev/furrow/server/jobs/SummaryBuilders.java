@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,10 +33,9 @@ import org.slf4j.LoggerFactory;
 final class SummaryBuilders {
   private static final Logger LOG = LoggerFactory.getLogger(SummaryBuilders.class);
   private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(2);
-  private static final int ANSWER_WITHIN_SECONDS = 5;
 
   /** Half of the time for which the last round's summaries still serve. */
-  private static final int MOST_ASKS = 30 * 60 / ANSWER_WITHIN_SECONDS;
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(30);
 
   /** What a builder has written, and where. */
   record Offers(List<SummaryOffer> all, FileSet.Source source, RowComparison.Peer builder) {
@@ -86,7 +84,8 @@ final class SummaryBuilders {
       return CompletableFuture.completedFuture(Offers.NONE);
     }
     byte[] round = new Bytes.Writer().varint(shard).int64(due).toArray();
-    return ask(node, MessageType.BUILD_SUMMARIES, round, MOST_ASKS)
+    return peers
+        .askUntilDone(node, MessageType.BUILD_SUMMARIES, round, LONGEST_WAIT)
         .thenApply(
             reply ->
                 new Offers(
@@ -106,48 +105,34 @@ final class SummaryBuilders {
 
   private RowComparison.Answer compareAt(String node, Question question) {
     byte[] reply =
-        Futures.await(ask(node, MessageType.COMPARE_ROWS, Json.bytes(question), MOST_ASKS));
+        Futures.await(
+            peers.askUntilDone(node, MessageType.COMPARE_ROWS, Json.bytes(question), LONGEST_WAIT));
     return Json.read(reply, RowComparison.Answer.class);
-  }
-
-  /** An empty answer means that the node is still at work. */
-  private CompletableFuture<byte[]> ask(String node, MessageType type, byte[] body, int asksLeft) {
-    if (asksLeft == 0) {
-      return CompletableFuture.failedFuture(FurrowException.unavailable("it took too long"));
-    }
-    return peers
-        .call(node, type, body)
-        .thenComposeAsync(
-            reply ->
-                reply.length == 0
-                    ? ask(node, type, body, asksLeft - 1)
-                    : CompletableFuture.completedFuture(reply),
-            Thread::startVirtualThread);
   }
 
   private CompletableFuture<byte[]> compareHere(byte[] body) {
     comparing.values().removeIf(CompletableFuture::isDone);
-    return comparing
-        .computeIfAbsent(
+    return PeerFiles.orStillAtWork(
+        comparing.computeIfAbsent(
             Json.read(body, Question.class),
             asked ->
                 CompletableFuture.supplyAsync(
-                    () -> Json.bytes(peers.filesOf(asked.shard()).compare(asked.rows())), checking))
-        .copy()
-        .completeOnTimeout(Transport.EMPTY, ANSWER_WITHIN_SECONDS, TimeUnit.SECONDS);
+                    () -> Json.bytes(peers.filesOf(asked.shard()).compare(asked.rows())),
+                    checking)));
   }
 
   private CompletableFuture<byte[]> buildHere(Bytes.Reader in) {
     Round round = new Round(in.count(), in.int64());
     underWay.values().removeIf(CompletableFuture::isDone);
-    return shards
-        .awaitReadable(round.shard(), round.due(), CATCH_UP_WAIT)
-        .thenComposeAsync(
-            store ->
-                underWay
-                    .computeIfAbsent(round, _ -> builder.build(round.shard(), store, round.due()))
-                    .thenApply(_ -> Json.bytes(store.files().offers(round.due()))),
-            Thread::startVirtualThread)
-        .completeOnTimeout(Transport.EMPTY, ANSWER_WITHIN_SECONDS, TimeUnit.SECONDS);
+    return PeerFiles.orStillAtWork(
+        shards
+            .awaitReadable(round.shard(), round.due(), CATCH_UP_WAIT)
+            .thenComposeAsync(
+                store ->
+                    underWay
+                        .computeIfAbsent(
+                            round, _ -> builder.build(round.shard(), store, round.due()))
+                        .thenApply(_ -> Json.bytes(store.files().offers(round.due()))),
+                Thread::startVirtualThread));
   }
 }
