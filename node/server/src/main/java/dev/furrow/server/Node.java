@@ -281,7 +281,10 @@ final class Node implements AutoCloseable {
                 routes,
                 accounts,
                 tokens,
-                serve(new Metrics(self, dataFolder, timeline, shards, storage, tokens, metrics))));
+                serve(
+                        new Metrics(
+                            self, dataFolder, timeline, shards, storage, tokens, accounts, metrics))
+                    .observer()));
     transport.carryRequestsOn(http.crew());
     timeline.start();
     LOG.info("Node {} of {} has started", self, self.cluster());

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Holds one process's page cache to a size, with a memory cgroup (version 1) inside this process's.
@@ -77,7 +78,8 @@ final class CacheLimit implements AutoCloseable {
         Files.readAllLines(group.file("memory.stat")).stream()
             .map(line -> line.split(" ", 2))
             .collect(Collectors.toMap(fields -> fields[0], fields -> fields[1]));
-    long clean = sum(stat, "active_file", "inactive_file") - sum(stat, "dirty", "writeback");
+    long clean =
+        sum(stat, "active_file", "inactive_file", "unevictable") - sum(stat, "dirty", "writeback");
     long excess = clean - Math.max(LEAST_BYTES, (long) ((bytes - reserved) * AIM));
     if (excess > 0) {
       long usage = Long.parseLong(Files.readString(group.file("memory.usage_in_bytes")).strip());
@@ -90,9 +92,8 @@ final class CacheLimit implements AutoCloseable {
     }
   }
 
-  private static long sum(Map<String, String> stat, String one, String other) {
-    return Long.parseLong(stat.getOrDefault(one, "0"))
-        + Long.parseLong(stat.getOrDefault(other, "0"));
+  private static long sum(Map<String, String> stat, String... names) {
+    return Stream.of(names).mapToLong(name -> Long.parseLong(stat.getOrDefault(name, "0"))).sum();
   }
 
   @Override

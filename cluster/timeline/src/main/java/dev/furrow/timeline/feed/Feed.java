@@ -55,7 +55,11 @@ public final class Feed {
 
   private final long processId;
   private final List<Consumer<TimelineUpdate>> listeners = new CopyOnWriteArrayList<>();
-  private final Proofs proofs = new Proofs(System::nanoTime, Times::wallClock);
+
+  /** Every score asks, and the wall clock's microseconds cost a call into the JVM. */
+  private final Proofs proofs =
+      new Proofs(System::nanoTime, () -> System.currentTimeMillis() * Times.MILLISECOND);
+
   private final Waiters timeWaiters = new Waiters();
   private final Waiters proofWaiters = new Waiters();
   private volatile View view = new View(Catalog.EMPTY, Bookmark.NONE, LogPosition.START, 0);

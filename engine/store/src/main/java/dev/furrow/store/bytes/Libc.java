@@ -39,7 +39,8 @@ final class Libc {
     IO_SETUP(206, 0),
     IO_DESTROY(207, 1),
     IO_GETEVENTS(208, 4),
-    IO_SUBMIT(209, 2);
+    IO_SUBMIT(209, 2),
+    MLOCK(149, 228);
 
     private final long number;
 

@@ -12,7 +12,7 @@ public interface Access {
   /** Any valid token. A route that changes the catalog leaves the rest to the registry. */
   Access ANY_TOKEN = _ -> {};
 
-  /** Throws FORBIDDEN if the actor may not call the route. */
+  /** Throws FORBIDDEN if the actor may not call the route. It depends on the actor alone. */
   void check(Actor actor);
 
   static Access role(Role role) {

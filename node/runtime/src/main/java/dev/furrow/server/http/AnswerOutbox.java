@@ -1,7 +1,9 @@
 package dev.furrow.server.http;
 
-import io.netty.buffer.ByteBuf;
+import dev.furrow.net.SocketWriter;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"}) // A close can't fail.
 final class AnswerOutbox implements Runnable {
-  static final int PIECE_BYTES = 64 << 10;
+  static final int PIECE_BYTES = SocketWriter.MOST_BYTES;
 
   /** Hears whenever a piece has left. */
   @FunctionalInterface
@@ -26,6 +28,7 @@ final class AnswerOutbox implements Runnable {
   }
 
   private final ChannelHandlerContext context;
+  private final SocketWriter writer;
   private final Owner owner;
 
   // The first of each stretch, or else of the next.
@@ -47,6 +50,7 @@ final class AnswerOutbox implements Runnable {
 
   AnswerOutbox(ChannelHandlerContext context, Owner owner) {
     this.context = context;
+    writer = new SocketWriter(context);
     this.owner = owner;
   }
 
@@ -137,8 +141,12 @@ final class AnswerOutbox implements Runnable {
     try {
       isSending = hasWork();
       if (isSending) {
-        ByteBuf piece = dueBytes > 0 ? nextPiece() : goAhead();
-        context.writeAndFlush(piece).addListener(sent -> left(sent.isSuccess()));
+        ChannelFuture rest = writer.send(dueBytes > 0 ? nextPiece() : goAhead());
+        if (rest == null) {
+          left(true);
+        } else {
+          rest.addListener(sent -> left(sent.isSuccess()));
+        }
       }
     } catch (Throwable failure) {
       close();
@@ -146,15 +154,14 @@ final class AnswerOutbox implements Runnable {
     }
   }
 
-  private ByteBuf goAhead() {
+  private ByteBuffer goAhead() {
     Objects.requireNonNull(oldest).awaitsGoAhead = false;
     return EncodedResponse.goAhead();
   }
 
-  private ByteBuf nextPiece() {
-    int size = (int) Math.min(dueBytes, PIECE_BYTES);
-    ByteBuf piece = context.alloc().ioBuffer(size, size);
-    while (piece.isWritable()) {
+  private ByteBuffer nextPiece() {
+    ByteBuffer piece = SocketWriter.begin((int) Math.min(dueBytes, PIECE_BYTES));
+    while (piece.hasRemaining()) {
       Exchange exchange = Objects.requireNonNull(due);
       EncodedResponse answer = Objects.requireNonNull(exchange.encoded);
       bytesWritten = answer.writeTo(piece, bytesWritten);
@@ -166,7 +173,7 @@ final class AnswerOutbox implements Runnable {
         }
       }
     }
-    dueBytes -= piece.readableBytes();
+    dueBytes -= piece.position();
     return piece;
   }
 

@@ -18,6 +18,11 @@ final class Authenticator {
   private @Nullable String lastHeader;
   private String lastHash = "";
 
+  // What the last header passed, and the edition of the catalog for which that holds.
+  private @Nullable Access passed;
+  private Actor passedAs = ANONYMOUS;
+  private long passedIn;
+
   Authenticator(Tokens tokens, Consumer<String> onFirstTeam) {
     this.tokens = tokens;
     this.onFirstTeam = onFirstTeam;
@@ -28,6 +33,11 @@ final class Authenticator {
       return ANONYMOUS;
     }
     boolean isNew = header == null || !header.equals(lastHeader);
+    long edition = tokens.edition();
+    if (!isNew && route.access.equals(passed) && edition == passedIn && tokens.isInTouch()) {
+      return passedAs;
+    }
+    passed = null;
     String hash = isNew ? Tokens.hashOf(header) : lastHash;
     Actor actor = tokens.actorOf(hash, header);
     if (!route.givesOwnView || !actor.administrator()) {
@@ -43,6 +53,11 @@ final class Authenticator {
       onFirstTeam.accept(actor.team());
     }
     tokens.check(route.access, actor, header);
+    if (tokens.neverExpires(hash)) {
+      passed = route.access;
+      passedAs = actor;
+      passedIn = edition;
+    }
     return actor;
   }
 

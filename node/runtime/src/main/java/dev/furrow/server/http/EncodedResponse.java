@@ -2,10 +2,11 @@ package dev.furrow.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import dev.furrow.core.FeatureNames;
+import dev.furrow.net.SocketWriter;
 import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.ByteBuffer;
 
 /** An answer as it goes to its client. */
 final class EncodedResponse {
@@ -14,7 +15,8 @@ final class EncodedResponse {
 
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
   private static final int OK = 200;
-  private static final String USUAL_START = start(OK, Response.JSON);
+  private static final String JSON_START = start(OK, Response.JSON);
+  private static final String CBOR_START = start(OK, FeatureNames.CBOR);
 
   private final byte[] head;
   private final byte[] body;
@@ -24,14 +26,13 @@ final class EncodedResponse {
     this.body = body;
   }
 
-  static ByteBuf goAhead() {
-    return Unpooled.wrappedBuffer(CONTINUE);
+  static ByteBuffer goAhead() {
+    return SocketWriter.begin(CONTINUE.length).put(CONTINUE);
   }
 
   static EncodedResponse of(Response response, Head request, boolean keepAlive) {
-    boolean isUsual = response.status() == OK && response.contentType().equals(Response.JSON);
     StringBuilder text = new StringBuilder(128);
-    text.append(isUsual ? USUAL_START : start(response.status(), response.contentType()));
+    text.append(startOf(response));
     text.append(response.body().length);
     if (keepAlive == request.isHttp10) {
       text.append("\r\nconnection: ").append(keepAlive ? "keep-alive" : "close");
@@ -45,6 +46,16 @@ final class EncodedResponse {
     return new EncodedResponse(
         text.append("\r\n\r\n").toString().getBytes(ISO_8859_1),
         request.method.equals("HEAD") ? new byte[0] : response.body());
+  }
+
+  private static String startOf(Response response) {
+    String type = response.contentType();
+    if (response.status() == OK && type.equals(Response.JSON)) {
+      return JSON_START;
+    }
+    return response.status() == OK && type.equals(FeatureNames.CBOR)
+        ? CBOR_START
+        : start(response.status(), type);
   }
 
   private static String start(int status, String contentType) {
@@ -64,14 +75,14 @@ final class EncodedResponse {
   }
 
   /** Writes as much as fits of what follows the first bytes, and returns how far that got. */
-  int writeTo(ByteBuf piece, int first) {
-    int end = first + Math.min(piece.writableBytes(), length() - first);
+  int writeTo(ByteBuffer piece, int first) {
+    int end = first + Math.min(piece.remaining(), length() - first);
     if (first < head.length) {
-      piece.writeBytes(head, first, Math.min(end, head.length) - first);
+      piece.put(head, first, Math.min(end, head.length) - first);
     }
     if (end > head.length) {
       int from = Math.max(first, head.length);
-      piece.writeBytes(body, from - head.length, end - from);
+      piece.put(body, from - head.length, end - from);
     }
     return end;
   }

@@ -9,6 +9,7 @@ import dev.furrow.server.scheduling.Ticket;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +125,8 @@ final class Exchange implements RequestDecoder.Sink {
         length == body.length ? body : Arrays.copyOf(body, length),
         pass().seat().parsed,
         pass().ticket(),
-        mayPredateAThaw);
+        mayPredateAThaw,
+        ThreadLocalRandom.current().nextInt());
   }
 
   void cancelAlarm() {

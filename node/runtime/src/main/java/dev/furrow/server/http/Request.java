@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the path's segments that stand where the route has braces
  * @param memory the room for whatever the body is parsed into
  * @param mayPredateAThaw whether it may have waited in this node while that was frozen
+ * @param serial random, to tell it from other requests
  */
 public record Request(
     Actor actor,
@@ -25,7 +26,8 @@ public record Request(
     byte[] body,
     JsonMemory.Share memory,
     Ticket ticket,
-    BooleanSupplier mayPredateAThaw) {
+    BooleanSupplier mayPredateAThaw,
+    int serial) {
   private static final int MAX_KEY_LENGTH = 200;
 
   public String parameter(String name) {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +57,12 @@ public final class Tokens {
     }
   }
 
+  private record Edition(Catalog catalog, long number) {}
+
   private final Timeline timeline;
   private final LongSupplier wallClock;
+  private final AtomicLong editions = new AtomicLong();
+  private volatile Edition newest = new Edition(Catalog.EMPTY, 0);
   private volatile @Nullable Issuer issuer;
 
   public Tokens(Timeline timeline, LongSupplier wallClock) {
@@ -117,9 +122,30 @@ public final class Tokens {
     return actor;
   }
 
+  /** Stands for the present catalog and no other, without keeping it in memory. */
+  @SuppressWarnings("ReferenceEquality")
+  long edition() {
+    Catalog catalog = timeline.catalog();
+    Edition known = newest;
+    if (known.catalog() != catalog) {
+      known = new Edition(catalog, editions.incrementAndGet());
+      newest = known;
+    }
+    return known.number();
+  }
+
+  /** Whether only a change of the catalog can end the token or its rights. */
+  boolean neverExpires(String hash) {
+    return timeline.catalog().expiryOf(hash) == Times.NEVER;
+  }
+
+  boolean isInTouch() {
+    return CatalogFreshness.isInTouch(timeline);
+  }
+
   /** A node that has lost touch can't know that a token, or its right, still stands. */
   void requireInTouch() {
-    if (!CatalogFreshness.isInTouch(timeline)) {
+    if (!isInTouch()) {
       throw FurrowException.stale(
           LagCause.COPY,
           "this node has not been in touch with the registry for 5s; try another, or see `furrow status`");

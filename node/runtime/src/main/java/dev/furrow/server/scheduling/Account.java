@@ -4,26 +4,19 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.LongStream;
 
 /** What one team, or one model, has used of this node, and how its requests have fared. */
 public final class Account {
-  private static final Duration[] BUCKETS =
-      LongStream.of(1, 2, 5, 15, 50, 250, 1_000, 5_000)
-          .mapToObj(Duration::ofMillis)
-          .toArray(Duration[]::new);
-
   private final String name;
   private final LongAdder busyNanos = new LongAdder();
   private final LongAdder diskWaits = new LongAdder();
   private final Map<Room, AtomicLong> held = new ConcurrentHashMap<>();
-  private final Timer answered;
+  private final Latencies answers = new Latencies();
   private final Timer refused;
 
   /**
@@ -40,13 +33,7 @@ public final class Account {
     FunctionCounter.builder(prefix + ".disk.waits", diskWaits, LongAdder::sum)
         .tags(tags)
         .register(meters);
-    answered = latencies(prefix + ".answers", tags, meters);
     refused = meters.timer(prefix + ".refusals", tags);
-  }
-
-  /** A timer with the buckets that all of a node's latencies share. */
-  public static Timer latencies(String name, Tags tags, MeterRegistry meters) {
-    return Timer.builder(name).tags(tags).serviceLevelObjectives(BUCKETS).register(meters);
   }
 
   public String name() {
@@ -54,7 +41,15 @@ public final class Account {
   }
 
   public void record(boolean wasAnswered, long nanos) {
-    (wasAnswered ? answered : refused).record(nanos, TimeUnit.NANOSECONDS);
+    if (wasAnswered) {
+      answers.record(nanos);
+    } else {
+      refused.record(nanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  public Latencies answers() {
+    return answers;
   }
 
   void charge(long nanos) {

@@ -3,6 +3,7 @@ package dev.furrow.server.scheduling;
 import dev.furrow.catalog.access.Actor;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -27,6 +28,15 @@ public final class Accounts {
     return known != null
         ? known
         : models.computeIfAbsent(name, _ -> new Account("model", name, meters));
+  }
+
+  /** Without the cluster's own. */
+  public List<Account> teams() {
+    return teams.values().stream().filter(team -> !team.equals(Ticket.CLUSTER.team())).toList();
+  }
+
+  public List<Account> models() {
+    return List.copyOf(models.values());
   }
 
   private Account openForTeam(String name) {

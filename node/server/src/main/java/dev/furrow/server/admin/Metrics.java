@@ -15,14 +15,12 @@ import dev.furrow.server.http.Response;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
 import dev.furrow.server.http.Tokens;
-import dev.furrow.server.scheduling.Account;
+import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.store.Upkeep;
 import dev.furrow.store.engine.Storage;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.Tags;
-import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -30,20 +28,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** The node-wide meters, and the page that Prometheus scrapes. */
-public final class Metrics implements RouteGroup, HttpServer.Observer {
-  private record Series(Routes.Route route, int status) {}
-
+public final class Metrics implements RouteGroup {
   private static final Pattern NAMED = Pattern.compile("[{,](model|team)=\"");
 
   private final Tokens tokens;
   private final PrometheusMeterRegistry registry;
-  private final Map<Series, Timer> timers = new ConcurrentHashMap<>();
+  private final LatencyHistograms latencies;
 
   public Metrics(
       LocalNode self,
@@ -52,9 +46,12 @@ public final class Metrics implements RouteGroup, HttpServer.Observer {
       Shards shards,
       Storage storage,
       Tokens tokens,
+      Accounts accounts,
       PrometheusMeterRegistry registry) {
     this.registry = registry;
     this.tokens = tokens;
+    latencies = new LatencyHistograms(accounts);
+    registry.getPrometheusRegistry().register(latencies);
     Upkeep upkeep = storage.upkeep();
     new JvmMemoryMetrics().bindTo(registry);
     new DiskSpaceMetrics(dataFolder.toFile()).bindTo(registry);
@@ -130,17 +127,8 @@ public final class Metrics implements RouteGroup, HttpServer.Observer {
         .collect(joining("\n", "# The series of models and teams need a valid token.\n", "\n"));
   }
 
-  @Override
-  public void answered(Routes.Route route, int status, long nanos) {
-    timers
-        .computeIfAbsent(new Series(route, status), this::timer)
-        .record(nanos, TimeUnit.NANOSECONDS);
-  }
-
-  private Timer timer(Series series) {
-    Tags tags =
-        Tags.of("route", series.route().pattern(), "status", Integer.toString(series.status()));
-    return Account.latencies("furrow.http.requests", tags, registry);
+  public HttpServer.Observer observer() {
+    return latencies;
   }
 
   private void gauge(String name, Supplier<Number> value) {

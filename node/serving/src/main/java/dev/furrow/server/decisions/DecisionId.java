@@ -1,5 +1,7 @@
 package dev.furrow.server.decisions;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.furrow.core.EntityKey;
@@ -18,7 +20,9 @@ import java.util.zip.CRC32C;
  */
 public record DecisionId(long entityHash, long time, long serial)
     implements Comparable<DecisionId> {
-  private static final HexFormat HEX = HexFormat.of();
+  public static final int DIGITS = 44;
+
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
   private static final int TIME_BITS = 52;
   private static final int ATTEMPT_BITS = 16;
   private static final long TIME_MASK = (1L << TIME_BITS) - 1;
@@ -94,8 +98,21 @@ public record DecisionId(long entityHash, long time, long serial)
   @JsonValue
   @Override
   public String toString() {
-    return HEX.toHexDigits(entityHash)
-        + HEX.toHexDigits(checkAndTime())
-        + HEX.toHexDigits(serial, 12);
+    byte[] text = new byte[DIGITS];
+    spell(text);
+    return new String(text, US_ASCII);
+  }
+
+  /** Writes its text, of {@link #DIGITS} bytes. */
+  public void spell(byte[] text) {
+    spell(entityHash, text, 0, 16);
+    spell(checkAndTime(), text, 16, 32);
+    spell(serial, text, 32, DIGITS);
+  }
+
+  private static void spell(long number, byte[] text, int from, int to) {
+    for (int at = to - 1; at >= from; at--, number >>>= 4) {
+      text[at] = HEX_DIGITS[(int) number & 15];
+    }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.furrow.store.bytes.Pages;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -39,7 +40,10 @@ final class Sheet {
     Arena arena = Arena.ofShared();
     try (FileChannel channel = FileChannel.open(file.path(), CREATE_NEW, READ, WRITE)) {
       var mapped = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES, arena);
-      return new Sheet(file, arena, mapped.asByteBuffer()).wiped();
+      Sheet sheet = new Sheet(file, arena, mapped.asByteBuffer()).wiped();
+      // A node that is short of memory would write these pages out, and a loop read them back.
+      Pages.lock(mapped);
+      return sheet;
     } catch (IOException e) {
       arena.close();
       file.delete();

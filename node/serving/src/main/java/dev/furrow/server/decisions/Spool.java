@@ -39,7 +39,8 @@ import org.slf4j.LoggerFactory;
  * machine does.
  *
  * <p>A thread writes with its own {@link Pen}, on pages of the open {@link Sheet} that are its
- * alone. All work on files is the keeper thread's.
+ * alone. One thread makes the sheets and another empties them, so that they go round while a
+ * stalled disk lets no file be made.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each step logs its failure, and is tried again.
 final class Spool {
@@ -48,8 +49,8 @@ final class Spool {
   /** What a pen takes at a time: some sixty decisions. */
   private static final int CLAIM_BYTES = 4 * SpoolFile.PAGE_BYTES;
 
-  /** Sixteen last through ten seconds of a stalled disk, at 13,000 scores a second. */
-  private static final int SPARES = Math.clamp(Runtime.getRuntime().maxMemory() >> 28, 2, 16);
+  /** Each lasts for half a second at 13,000 scores a second. More are made if they go faster. */
+  private static final int SPARES = Math.clamp(Runtime.getRuntime().maxMemory() >> 28, 2, 3);
 
   /**
    * Linux writes a file back once it has been dirty for 30 s, and the next write to each page then
@@ -79,9 +80,8 @@ final class Spool {
   private final Path folder;
   private final TableSchema table;
   private final Backlog backlog;
-  private final ScheduledExecutorService keeper =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("decision-spool").daemon().factory());
+  private final ScheduledExecutorService maker = newThread();
+  private final ScheduledExecutorService keeper = newThread();
   private final Queue<Sheet> spares = new ConcurrentLinkedQueue<>();
 
   /** The files that have entries and take no more, each with the moment that it no longer will. */
@@ -89,13 +89,17 @@ final class Spool {
 
   private volatile @Nullable Sheet open;
 
-  // For the keeper only.
-  private boolean isFailing;
+  private volatile boolean isFailing;
 
   Spool(Path folder, TableSchema table, Backlog backlog) {
     this.folder = folder;
     this.table = table;
     this.backlog = backlog;
+  }
+
+  private static ScheduledExecutorService newThread() {
+    return Executors.newSingleThreadScheduledExecutor(
+        Thread.ofPlatform().name("decision-spool").daemon().factory());
   }
 
   /** Gives the log what earlier processes left. */
@@ -113,8 +117,8 @@ final class Spool {
       throw new UncheckedIOException(e);
     }
     attempt(this::topUp);
-    keeper.scheduleWithFixedDelay(() -> attempt(this::topUp), 1, 1, TimeUnit.SECONDS);
-    keeper.scheduleWithFixedDelay(
+    maker.scheduleWithFixedDelay(() -> attempt(this::topUp), 1, 1, TimeUnit.SECONDS);
+    maker.scheduleWithFixedDelay(
         () -> attempt(this::renew), RENEWAL.toSeconds(), RENEWAL.toSeconds(), TimeUnit.SECONDS);
   }
 
@@ -215,7 +219,7 @@ final class Spool {
                 all(waiting.values())
                     .completeOnTimeout(null, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                     .thenRunAsync(() -> persist(() -> empty(sheet, waiting)), keeper));
-    attempt(this::topUp);
+    maker.execute(() -> attempt(this::topUp));
   }
 
   /** A shard that is down would otherwise hold every sheet that has one of its entries. */
@@ -318,6 +322,7 @@ final class Spool {
    * @param isAllSafe whether every entry is stored, or in another file
    */
   void close(boolean isAllSafe) {
+    maker.close();
     FileWork deleteUsed =
         () -> {
           sealOpen();

@@ -6,6 +6,7 @@ import dev.furrow.core.ReasonCode;
 import dev.furrow.core.Times;
 import dev.furrow.features.Values;
 import dev.furrow.server.decisions.Decision;
+import dev.furrow.server.decisions.DecisionId;
 import dev.furrow.server.http.Response;
 import dev.furrow.server.models.LoadedModel;
 import java.io.ByteArrayOutputStream;
@@ -17,19 +18,21 @@ import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.SerializableString;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.io.SerializedString;
-import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.dataformat.cbor.CBORFactory;
 
 /** Writes a score as JSON, or as CBOR if the request's Accept header asks for that. */
 final class ScoreWriter {
   private static final TokenStreamFactory JSON =
-      Json.MAPPER
-          .tokenStreamFactory()
-          .rebuild()
-          .recyclerPool(JsonRecyclerPools.threadLocalPool())
-          .build();
-  private static final TokenStreamFactory CBOR =
-      CBORFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
+      Json.MAPPER.tokenStreamFactory().rebuild().rootValueSeparator((String) null).build();
+  private static final TokenStreamFactory CBOR = CBORFactory.builder().build();
+
+  private static final ThreadLocal<ScoreWriter> FOR_JSON =
+      ThreadLocal.withInitial(() -> new ScoreWriter(JSON));
+  private static final ThreadLocal<ScoreWriter> FOR_CBOR =
+      ThreadLocal.withInitial(() -> new ScoreWriter(CBOR));
+
+  /** A thread's writer goes with an answer that is longer, so that its buffer stays small. */
+  private static final int MOST_KEPT_BYTES = 32 << 10;
 
   private static final SerializableString MODEL = new SerializedString("model");
   private static final SerializableString VERSION = new SerializedString("version");
@@ -37,6 +40,7 @@ final class ScoreWriter {
   private static final SerializableString AS_OF = new SerializedString("as_of");
   private static final SerializableString LAG_MS = new SerializedString("lag_ms");
   private static final SerializableString DECISION_ID = new SerializedString("decision_id");
+  private static final SerializableString FEATURES = new SerializedString("features");
 
   private record Instant(long micros, SerializableString text) {
     Instant(long micros) {
@@ -47,7 +51,13 @@ final class ScoreWriter {
   /** Every answer of one tick has the same {@code as_of}. */
   private static volatile Instant newest = new Instant(0);
 
-  private ScoreWriter() {}
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private final byte[] idText = new byte[DecisionId.DIGITS];
+  private final JsonGenerator out;
+
+  private ScoreWriter(TokenStreamFactory format) {
+    out = format.createGenerator(ObjectWriteContext.empty(), bytes);
+  }
 
   /** Not by what was asked for: a copy on an earlier release answers in JSON regardless. */
   static String mediaTypeOf(byte[] answer) {
@@ -56,22 +66,32 @@ final class ScoreWriter {
 
   static byte[] write(
       Question question, Decision decision, boolean degraded, LoadedModel model, Values values) {
-    // A generator writes once, when it is closed, unless the answer outgrows its buffer.
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
-    TokenStreamFactory format = asksForCbor(question.accept()) ? CBOR : JSON;
-    try (JsonGenerator out = format.createGenerator(ObjectWriteContext.empty(), bytes)) {
-      out.writeStartObject();
-      writeDecision(decision, degraded, out);
-      if (question.request().includeFeatures() || model.scorer() == null) {
-        out.writeName("features");
-        if (model.names().accept().equals(question.accept())) {
-          writeValues(values, out);
-        } else {
-          writeNamed(model.labels(), values, out);
-        }
+    ThreadLocal<ScoreWriter> own = asksForCbor(question.accept()) ? FOR_CBOR : FOR_JSON;
+    byte[] answer = null;
+    try {
+      answer = own.get().writeObject(question, decision, degraded, model, values);
+      return answer;
+    } finally {
+      if (answer == null || answer.length > MOST_KEPT_BYTES) {
+        own.remove();
       }
-      out.writeEndObject();
     }
+  }
+
+  private byte[] writeObject(
+      Question question, Decision decision, boolean degraded, LoadedModel model, Values values) {
+    bytes.reset();
+    out.writeStartObject();
+    writeDecision(decision, degraded);
+    if (question.request().includeFeatures() || model.scorer() == null) {
+      out.writeName(FEATURES);
+      if (model.names().accept().equals(question.accept())) {
+        writeValues(values, out);
+      } else {
+        writeNamed(model.labels(), values, out);
+      }
+    }
+    out.writeEndObject().flush();
     return bytes.toByteArray();
   }
 
@@ -79,7 +99,7 @@ final class ScoreWriter {
     return accept != null && accept.startsWith(FeatureNames.CBOR);
   }
 
-  private static void writeDecision(Decision decision, boolean degraded, JsonGenerator out) {
+  private void writeDecision(Decision decision, boolean degraded) {
     out.writeName(MODEL).writeString(decision.model());
     out.writeName(VERSION).writeNumber(Objects.requireNonNull(decision.version()));
     out.writeName(SCORE);
@@ -96,7 +116,8 @@ final class ScoreWriter {
     if (decision.unknownEntity()) {
       out.writeBooleanProperty("unknown_entity", true);
     }
-    out.writeName(DECISION_ID).writeString(decision.id().toString());
+    decision.id().spell(idText);
+    out.writeName(DECISION_ID).writeRawUTF8String(idText, 0, idText.length);
     if (decision.reasons() instanceof List<ReasonCode> reasons) {
       writeReasons(reasons, out);
     }

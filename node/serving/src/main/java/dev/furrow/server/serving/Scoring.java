@@ -91,7 +91,7 @@ public final class Scoring implements RouteGroup {
   private static int callOf(Request request) {
     return request.header("furrow-call-id") instanceof String id
         ? id.hashCode() ^ Bytes.checksum(request.body())
-        : System.identityHashCode(request);
+        : request.serial();
   }
 
   /**

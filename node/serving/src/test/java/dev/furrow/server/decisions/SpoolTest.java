@@ -25,6 +25,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A spool that is closed with entries unsafe leaves what a killed process does. */
@@ -130,6 +132,16 @@ class SpoolTest {
 
     drained.get(1, TimeUnit.MINUTES);
     assertThat(contents().contains("q7x")).isFalse();
+    spool.close(/* isAllSafe= */ true);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aShortageOfMemoryCannotTakeASheetFromItsPens() throws IOException {
+    Spool spool = start(new Log());
+
+    assertThat(Files.readString(Path.of("/proc/self/smaps"), ISO_8859_1).split("\n(?=\\w+-)", -1))
+        .anyMatch(mapping -> mapping.contains(folder.toString()) && mapping.contains(" lo "));
     spool.close(/* isAllSafe= */ true);
   }
 
