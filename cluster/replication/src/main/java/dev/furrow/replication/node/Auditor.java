@@ -10,7 +10,7 @@ import dev.furrow.core.Times;
 import dev.furrow.net.MessageType;
 import dev.furrow.store.PurgeProgress;
 import dev.furrow.store.ShardStore;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.pacing.Background;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -75,7 +75,7 @@ final class Auditor implements AutoCloseable {
           0,
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
-          Niceness.yieldingThreads("scrub"),
+          Background.BULK.threads("scrub"),
           (_, _) -> {
             throw FurrowException.unavailable("this node is stopping");
           });

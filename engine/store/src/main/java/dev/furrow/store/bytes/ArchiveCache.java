@@ -9,7 +9,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.store.ArchiveWaits;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.bytes.ChunkFile.Chunk;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.pacing.Background;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -86,7 +86,7 @@ public final class ArchiveCache implements AutoCloseable {
           1,
           TimeUnit.MINUTES,
           new LinkedTransferQueue<>(),
-          Niceness.yieldingThreads("archive-read"));
+          Background.BULK.threads("archive-read"));
   private final Semaphore scouts = new Semaphore(8 * CALLS_AT_ONCE);
   private final Set<String> suspects = ConcurrentHashMap.newKeySet();
   private final LongAdder reads = new LongAdder();

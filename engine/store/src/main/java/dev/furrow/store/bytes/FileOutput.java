@@ -1,6 +1,7 @@
 package dev.furrow.store.bytes;
 
 import dev.furrow.core.FileDigests;
+import dev.furrow.store.pacing.Background;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -87,6 +88,7 @@ public final class FileOutput implements AutoCloseable {
   }
 
   public void drainIfFull() throws IOException {
+    Background.pace();
     int piece = isDirect ? DirectFiles.MAX_BYTES : DRAIN_BYTES;
     if (buffer.size() >= piece) {
       drainPieces();
@@ -136,6 +138,7 @@ public final class FileOutput implements AutoCloseable {
     System.arraycopy(buffer.bytes(), length, buffer.bytes(), 0, buffer.size() - length);
     buffer.truncate(buffer.size() - length);
     written += length;
+    Background.paceDisk(length);
   }
 
   @Override

@@ -10,10 +10,9 @@ import dev.furrow.store.StoreListener;
 import dev.furrow.store.Upkeep;
 import dev.furrow.store.bytes.ArchiveCache;
 import dev.furrow.store.compaction.Merge;
-import dev.furrow.store.compaction.Niceness;
-import dev.furrow.store.compaction.YieldingPool;
 import dev.furrow.store.manifest.Spills;
 import dev.furrow.store.memory.MemoryBudget;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.store.table.LoadCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -89,9 +88,9 @@ public final class Storage implements AutoCloseable {
             threads, threads, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), daemons("flush"));
     // One that a yielding thread started would yield too, for good.
     flushThreads.prestartAllCoreThreads();
-    mergeThreads = YieldingPool.of("store-merge", threads);
-    longMergeThreads = YieldingPool.of("store-long-merge", (threads + 1) / 2);
-    ageingThread = Executors.newSingleThreadExecutor(Niceness.yieldingThreads("store-ageing"));
+    mergeThreads = Background.UPKEEP.pool("store-merge", threads);
+    longMergeThreads = Background.UPKEEP.pool("store-long-merge", (threads + 1) / 2);
+    ageingThread = Background.BULK.pool("store-ageing", 1);
     timer = Executors.newSingleThreadScheduledExecutor(daemons("timer"));
     var _ =
         timer.scheduleWithFixedDelay(

@@ -22,6 +22,7 @@ import dev.furrow.store.bytes.Health;
 import dev.furrow.store.bytes.LocalFile;
 import dev.furrow.store.memory.MemTable;
 import dev.furrow.store.memory.SpilledBatch;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.store.segment.CarriedRows;
 import dev.furrow.store.segment.PartMerger;
 import dev.furrow.store.segment.Run;
@@ -713,6 +714,7 @@ public final class Segments {
     for (long at = 0; at < file.size(); at += chunk.length) {
       health.check();
       int length = (int) Math.min(chunk.length, file.size() - at);
+      Background.paceDisk(length);
       file.readAhead(at, 2L * chunk.length);
       file.copy(at, chunk, 0, length);
       found.update(chunk, 0, length);

@@ -29,7 +29,7 @@ import dev.furrow.server.training.Training;
 import dev.furrow.server.training.TrainingRows;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,7 +56,7 @@ public final class DistributionRoutes implements RouteGroup {
 
   /** Each holds one day's rows, which may take a 16th of the heap. */
   private final FairPool threads =
-      FairPool.patient(1, 2, MOST_WAITING, Niceness.yieldingThreads("distribution"));
+      FairPool.patient(1, 2, MOST_WAITING, Background.BULK.threads("distribution"));
 
   public DistributionRoutes(
       Timeline timeline, ShardCalls calls, Training training, Disclosures disclosures) {

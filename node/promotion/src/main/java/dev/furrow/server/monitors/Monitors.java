@@ -24,7 +24,7 @@ import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Refusals;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,7 +61,7 @@ public final class Monitors implements AutoCloseable {
   private final Accounts accounts;
   private final ObjIntConsumer<Model> fetchFirst;
   private final FairPool threads =
-      FairPool.patient(AT_ONCE, MOST_WAITING, Niceness.yieldingThreads("monitor"));
+      FairPool.patient(AT_ONCE, MOST_WAITING, Background.BULK.threads("monitor"));
   private final MonitorTurns turns = new MonitorTurns(AT_ONCE);
 
   /** The runs that failed here. The registry may have been out of reach, and not know of them. */

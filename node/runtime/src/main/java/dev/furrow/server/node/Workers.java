@@ -3,7 +3,7 @@ package dev.furrow.server.node;
 import dev.furrow.features.fold.Passes;
 import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.Ticket;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.pacing.Background;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
@@ -26,20 +26,20 @@ public final class Workers implements AutoCloseable {
     ThreadFactory readers = Thread.ofPlatform().name("read-", 1).daemon().factory();
     int size = Math.clamp(4L * cores, 8, 64);
     // They are many so as to wait for a disk. If they all compute, they crowd the loops out.
-    FairPool excess = FairPool.prompt(size, LINE, Niceness.yieldingThreads("excess"));
+    FairPool excess = FairPool.prompt(size, LINE, Background.BULK.threads("excess"));
     interactive = FairPool.prompt(size, Math.max(2, cores / 2), readers, excess);
     background =
-        FairPool.patient(cores, Math.max(2, cores / 2), LINE, Niceness.yieldingThreads("batch"));
+        FairPool.patient(cores, Math.max(2, cores / 2), LINE, Background.BULK.threads("batch"));
     comparing =
-        FairPool.patient(Math.ceilDiv(cores, 4), 1, LINE, Niceness.yieldingThreads("compare"));
+        FairPool.patient(Math.ceilDiv(cores, 4), 1, LINE, Background.BULK.threads("compare"));
     slow = apart("slow", Math.max(4, cores / 2));
-    heavy = FairPool.patient(Passes.AT_ONCE, SLOW_LINE, Niceness.yieldingThreads("heavy"));
-    planning = FairPool.patient(2, 4, SLOW_LINE, Niceness.yieldingThreads("plan"));
+    heavy = FairPool.patient(Passes.AT_ONCE, SLOW_LINE, Background.BULK.threads("heavy"));
+    planning = FairPool.patient(2, 4, SLOW_LINE, Background.BULK.threads("plan"));
   }
 
   /** Threads of its own for something that may be slow, so that it holds up nothing else. */
   public static FairPool apart(String name, int threads) {
-    return FairPool.prompt(threads, SLOW_LINE, Niceness.yieldingThreads(name));
+    return FairPool.prompt(threads, SLOW_LINE, Background.BULK.threads(name));
   }
 
   /** Runs {@code light}, and if that throws {@link HeavyWork}, {@code whole} as heavy work. */

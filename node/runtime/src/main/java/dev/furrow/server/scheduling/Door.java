@@ -30,16 +30,21 @@ final class Door {
 
   final FairQueue queue;
   final DoorWindow window;
+  final Waits forDisk = new Waits();
+  private final Waits forLoop = new Waits();
   private final Governor governor;
 
   /** When the loop will have rested enough for the work that it has done. */
   private long restedAt;
+
+  private long reportedAt;
 
   Door(Governor governor, long now) {
     this.governor = governor;
     window = new DoorWindow(now);
     queue = new FairQueue(MOST_ON_DISK, new Overload(this::hasNothingToSpare));
     restedAt = now;
+    reportedAt = now;
   }
 
   /** The next job, or null if none may run now. One that is shed runs as far as its check. */
@@ -49,10 +54,21 @@ final class Door {
       return shed;
     }
     FairQueue.Job job = rests(now) ? null : queue.next(window.hasRoom(now));
-    if (job != null && job.isAdmitted()) {
-      job.ticket().noteQueued(now - job.since());
+    if (job != null) {
+      forLoop.note(now - job.since());
+      if (job.isAdmitted()) {
+        job.ticket().noteQueued(now - job.since());
+      }
     }
     return job;
+  }
+
+  /** Tells the governor of the time since the last report, given the loop's part of it. */
+  void report(CoreTimes ofLoop, long now) {
+    governor.noteWaits(
+        forLoop, forDisk, (double) (ofLoop.ran() + ofLoop.waited()) / (now - reportedAt));
+    reportedAt = now;
+    governor.noteLoop(ofLoop.ran(), ofLoop.waited(), now);
   }
 
   /** A job has run from {@code began} until now. */

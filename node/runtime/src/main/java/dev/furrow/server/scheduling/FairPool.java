@@ -3,6 +3,7 @@ package dev.furrow.server.scheduling;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.store.ArchiveWaits;
+import dev.furrow.store.pacing.Background;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -127,6 +128,7 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
               int next = first;
               while (next < count && (next == first || System.nanoTime() - end < 0)) {
                 step.accept(next++);
+                Background.pace();
               }
               return next;
             })
@@ -162,7 +164,10 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
     } else if (load.unfinished().get() < overflow.share()) {
       enqueue(ticket, load, () -> load.cores().run(task));
     } else {
-      overflow.pool().execute(ticket, () -> load.cores().run(task));
+      // They may be a team's usual scores, on a node whose data is on disk.
+      overflow
+          .pool()
+          .execute(ticket, () -> Background.BULK.run(() -> true, () -> load.cores().run(task)));
     }
   }
 
@@ -242,6 +247,7 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
           queue.charge(job.ticket(), spent - ADVANCE_NANOS);
         }
       }
+      Background.pace();
     }
   }
 

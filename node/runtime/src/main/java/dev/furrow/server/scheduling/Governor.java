@@ -1,5 +1,6 @@
 package dev.furrow.server.scheduling;
 
+import dev.furrow.store.pacing.Background;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -7,7 +8,8 @@ import java.util.function.Supplier;
 
 /**
  * Decides what gives way when a node is short of CPU. The streams come first, since without them
- * every score is stale. Requests that were admitted come next, and new ones last.
+ * every score is stale. Requests that were admitted come next, then new ones, and {@link
+ * Background} work last.
  *
  * <p>It needs no figure for the node's capacity. While a stream loses ground, it cuts the time that
  * the event loops may work. Admitted work then waits here, and other nodes' {@link DoorWindow}s
@@ -17,7 +19,7 @@ import java.util.function.Supplier;
  * must call nothing that is synchronized, since the loops would wait for them.
  */
 public final class Governor {
-  public static final Governor OF_PROCESS = new Governor();
+  public static final Governor OF_PROCESS = ofProcess(Runtime.getRuntime().availableProcessors());
 
   static final long REVIEW_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -44,6 +46,12 @@ public final class Governor {
 
   /** How much of a shortfall one review takes from the loops. More would swing. */
   private static final double RESPONSE = 0.3;
+
+  /** Fewer requests in a review find a free core, or the kernel soon gives them one. */
+  private static final int FEW_REQUESTS = 10;
+
+  /** The requests of a busier loop are about to be late. */
+  private static final double FULL = 0.85;
 
   private static final long LATE_NANOS = Duration.ofMillis(400).toNanos();
 
@@ -79,9 +87,38 @@ public final class Governor {
   private long waitedNanos;
   private long applyingNanos;
 
+  private final Leftovers ofCores;
+  private final Leftovers ofDisk;
+  private final Waits forLoops = new Waits();
+  private final Waits forDisk = new Waits();
+  private boolean aLoopIsFull;
+  private long reviewedAt;
+
+  Governor(Leftovers ofCores, Leftovers ofDisk) {
+    this.ofCores = ofCores;
+    this.ofDisk = ofDisk;
+  }
+
+  private static Governor ofProcess(int cores) {
+    return new Governor(
+        Leftovers.ofCores(cores, Background.UPKEEP.cpu(), Background.BULK.cpu()),
+        Leftovers.ofDisk(cores, Background.UPKEEP.disk(), Background.BULK.disk()));
+  }
+
   /** The supplier is asked on an event loop, and only while the node is short of CPU. */
   public void watch(Supplier<Delays> ofThisNode) {
     delays = ofThisNode;
+  }
+
+  /**
+   * Takes over an event loop's counts of its requests' waits.
+   *
+   * @param busy the part of that time for which it had a core or wanted one
+   */
+  synchronized void noteWaits(Waits forLoop, Waits forItsDisk, double busy) {
+    aLoopIsFull |= busy > FULL;
+    forLoops.takeFrom(forLoop);
+    forDisk.takeFrom(forItsDisk);
   }
 
   /** Hears from an event loop how long it has run, and waited for a core, since it last said. */
@@ -135,6 +172,19 @@ public final class Governor {
         putsWritesFirst
             ? STARVED_SHARE
             : Math.clamp(share * Math.exp(-RESPONSE * shortfall), LEAST_SHARE, 1);
+    paceBackground(now);
+  }
+
+  private void paceBackground(long now) {
+    if (forLoops.count() > FEW_REQUESTS) {
+      long span = Math.max(now - reviewedAt, REVIEW_NANOS);
+      ofCores.review(forLoops.areLate() || aLoopIsFull || loopShare < 1, span, now);
+      ofDisk.review(forDisk.areLate(), span, now);
+    }
+    reviewedAt = now;
+    aLoopIsFull = false;
+    forLoops.clear();
+    forDisk.clear();
   }
 
   private double worstShortfall(long applying, long now) {

@@ -101,8 +101,11 @@ public final class LoopQueue {
   public Runnable afterDisk(Ticket ticket, Runnable task) {
     DiskWaits.Wait wait = diskWaits.begin(ticket);
     queue.charge(ticket, DISK_WAIT_NANOS);
+    long began = System.nanoTime();
     return () -> {
-      wait.end(System.nanoTime());
+      long now = System.nanoTime();
+      wait.end(now);
+      door.forDisk.note(now - began);
       resume(ticket, task);
     };
   }
@@ -164,6 +167,6 @@ public final class LoopQueue {
     CoreTimes before = times;
     times = CoreTimes.ofThisThread();
     reportedAt = now;
-    Governor.OF_PROCESS.noteLoop(times.ran() - before.ran(), times.waited() - before.waited(), now);
+    door.report(new CoreTimes(times.ran() - before.ran(), times.waited() - before.waited()), now);
   }
 }

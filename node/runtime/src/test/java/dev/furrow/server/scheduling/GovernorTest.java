@@ -109,6 +109,37 @@ class GovernorTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2, 0.6})
+  void backgroundWorkGetsMostOfWhatScoresLeaveAndDelaysThemLittle(double load) {
+    SimulatedCluster cluster = new SimulatedCluster(8);
+    Callers all = cluster.add("team", 60, load * CAPACITY);
+    cluster.run(ofSeconds(1));
+    cluster.nodes.forEach(node -> node.bulk.hasWork = true);
+
+    cluster.run(ofSeconds(5));
+
+    Tally tally = all.takeTally();
+    assertThat(tally.refused).isZero();
+    assertThat(tally.p99Millis()).isLessThan(15);
+    assertThat(cluster.nodes.getFirst().bulk.ran / 5e9).isGreaterThan((1 - load) / 2);
+  }
+
+  @Test
+  void underOverloadUpkeepKeepsItsShareAndBulkWorkASmallerOne() {
+    SimulatedCluster cluster = new SimulatedCluster(9);
+    Callers all = cluster.add("team", 60, 1.5 * CAPACITY);
+    cluster.run(ofSeconds(1));
+    cluster.nodes.forEach(node -> node.upkeep.hasWork = node.bulk.hasWork = true);
+    all.takeTally();
+
+    cluster.run(ofSeconds(3));
+
+    assertThat(all.takeTally().answered()).isGreaterThan(3 * CAPACITY * 7 / 10);
+    assertThat(cluster.nodes.getFirst().upkeep.ran / 3e9).isBetween(0.12, 0.14);
+    assertThat(cluster.nodes.getFirst().bulk.ran / 3e9).isBetween(0.06, 0.07);
+  }
+
   @Test
   void aStreamThatCannotBeSavedIsGivenUp() {
     SimulatedCluster cluster = new SimulatedCluster(6);
@@ -124,7 +155,7 @@ class GovernorTest {
 
   @Test
   void writesGoFirstOnlyWhileTheNodeIsBothStarvedAndBehindTheRegistry() {
-    Governor governor = new Governor();
+    Governor governor = new SimulatedCluster(0).nodes.getFirst().governor;
     governor.noteLoop(MS, 9 * MS, 0);
     assertThat(governor.loopShare()).isOne();
 

@@ -1,5 +1,6 @@
 package dev.furrow.server.scheduling;
 
+import dev.furrow.store.pacing.Allowance;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -66,8 +67,41 @@ final class SimulatedCluster {
     }
   }
 
+  /** A background thread, which keeps the core for a whole slice once it has it. */
+  final class Worker {
+    private static final long SLICE = 500_000;
+
+    private final Allowance allowance = new Allowance();
+    private long left;
+    private long waitsUntil;
+    private long yieldsUntil;
+    boolean hasWork;
+    long ran;
+
+    private boolean takesStep(boolean loopHasWork) {
+      if (left == 0 && hasWork && now >= waitsUntil && (!loopHasWork || now >= yieldsUntil)) {
+        left = SLICE;
+      }
+      if (left == 0) {
+        return false;
+      }
+      ran += STEP;
+      left -= STEP;
+      if (left == 0) {
+        waitsUntil = allowance.charge(SLICE, now - SLICE, now);
+        yieldsUntil = now + SLICE;
+      }
+      return true;
+    }
+  }
+
   final class Node {
-    final Governor governor = new Governor();
+    final Worker upkeep = new Worker();
+    final Worker bulk = new Worker();
+    final Governor governor =
+        new Governor(
+            Leftovers.ofCores(1, upkeep.allowance, bulk.allowance),
+            Leftovers.ofDisk(1, new Allowance(), new Allowance()));
     private final Door door = new Door(governor, now);
     private final Backlog backlog = new Backlog(governor, now);
     private final List<Runnable> sockets = new ArrayList<>();
@@ -92,6 +126,16 @@ final class SimulatedCluster {
       if (now < pausedUntil) {
         return;
       }
+      if (now % Governor.REVIEW_NANOS == 0) {
+        // A real node's other threads and the kernel take some of the core too.
+        door.report(new CoreTimes(ran, waited + (ran + waited > 90 * MS ? ran / 2 : 0)), now);
+        ran = waited = 0;
+      }
+      boolean loopHasWork = job != null || !sockets.isEmpty() || !door.queue.isEmpty();
+      if (upkeep.takesStep(loopHasWork) || bulk.takesStep(loopHasWork)) {
+        waited += loopHasWork ? STEP : 0;
+        return;
+      }
       if (job == null) {
         sockets.forEach(Runnable::run);
         sockets.clear();
@@ -104,11 +148,6 @@ final class SimulatedCluster {
       backlog.note(read, unread / RECORD, now);
       if (job != null) {
         work(STEP - read * RECORD);
-      }
-      if (now % Governor.REVIEW_NANOS == 0) {
-        // A real node's other threads and the kernel take some of the core too.
-        governor.noteLoop(ran, waited + (ran + waited > 90 * MS ? ran / 2 : 0), now);
-        ran = waited = 0;
       }
     }
 

@@ -20,7 +20,7 @@ import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Removal;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
-import dev.furrow.store.compaction.YieldingPool;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -57,7 +57,7 @@ public final class ArchiveKeeper implements AutoCloseable {
   /** One kind of work, on every copy that is current. */
   private final class Pass implements AutoCloseable {
     private final Step step;
-    private final ExecutorService threads = YieldingPool.of("archive", STORES_AT_ONCE);
+    private final ExecutorService threads = Background.UPKEEP.pool("archive", STORES_AT_ONCE);
     private final Periodic schedule;
     volatile @Nullable String problem;
 
@@ -119,7 +119,7 @@ public final class ArchiveKeeper implements AutoCloseable {
   private final Pass shedding;
 
   /** An operator waits for these, and a pass that sheds a backlog may take hours. */
-  private final ExecutorService scrubbing = YieldingPool.of("archive-scrub", STORES_AT_ONCE);
+  private final ExecutorService scrubbing = Background.UPKEEP.pool("archive-scrub", STORES_AT_ONCE);
 
   private final SharedJobs<ShardStore, Scrubbed> scrubs = new SharedJobs<>(scrubbing);
   private volatile long archivedBytes;

@@ -23,7 +23,7 @@ import dev.furrow.server.scheduling.CrashGuard;
 import dev.furrow.server.scheduling.Job;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.ShardStore;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +60,7 @@ public final class ContinuousBackup implements AutoCloseable {
   private final Timeline timeline;
   private final ShardHost shards;
   private final NodeArchive archive;
-  private final ExecutorService uploads =
-      Executors.newFixedThreadPool(2, Niceness.yieldingThreads("backup"));
+  private final ExecutorService uploads = Background.BULK.pool("backup", 2);
   private final BackupScrub fullScrub;
   private final Periodic recording;
   private final Periodic pruning;

@@ -14,7 +14,7 @@ import dev.furrow.server.scheduling.SharedJobs;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Upkeep;
-import dev.furrow.store.compaction.YieldingPool;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -96,9 +96,9 @@ public final class DailyUpkeep implements AutoCloseable {
     this.summaries = new Summaries(timeline::catalog);
     this.dayStart = startsAt.toSecondOfDay() * Times.SECOND;
     int atOnce = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
-    pool = YieldingPool.of("upkeep", atOnce);
+    pool = Background.UPKEEP.pool("upkeep", atOnce);
     threads = upkeep.counting(pool);
-    checkingPool = YieldingPool.of("upkeep-check", atOnce);
+    checkingPool = Background.UPKEEP.pool("upkeep-check", atOnce);
     checking = upkeep.counting(checkingPool);
     renewals = new SharedJobs<>(threads);
     FunctionCounter.builder("furrow.summary.scans", this, _ -> Evaluator.summarisedScans())

@@ -18,7 +18,7 @@ import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.StoreFiles;
 import dev.furrow.store.Upkeep;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.store.sharing.Agreement;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Counter;
@@ -34,7 +34,6 @@ import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -65,8 +64,7 @@ public final class PeerFiles implements AutoCloseable {
   private final Executor threads;
 
   /** They never wait for a peer, whose upkeep may be waiting for them. */
-  private final ExecutorService pool =
-      Executors.newFixedThreadPool(2, Niceness.yieldingThreads("lend"));
+  private final ExecutorService pool = Background.BULK.pool("lend", 2);
 
   public PeerFiles(
       LocalNode self,

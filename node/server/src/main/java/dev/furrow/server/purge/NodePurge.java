@@ -15,7 +15,7 @@ import dev.furrow.server.scheduling.Job;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Upkeep;
-import dev.furrow.store.compaction.YieldingPool;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.timeline.Timeline;
 import dev.furrow.timeline.wire.CheckedFile;
 import java.io.IOException;
@@ -66,7 +66,7 @@ public final class NodePurge implements AutoCloseable {
   private final DailyUpkeep daily;
   private final CheckedFile<LogMark> logMark;
   private final ExecutorService pool =
-      YieldingPool.of(
+      Background.UPKEEP.pool(
           "purge", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD));
   private final Executor threads;
   private final Periodic schedule;

@@ -7,14 +7,13 @@ import dev.furrow.replication.Shards;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.bytes.ExtentCache;
-import dev.furrow.store.compaction.Niceness;
 import dev.furrow.store.engine.CacheFiller;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class CacheWarming implements AutoCloseable {
   private final Timeline timeline;
   private final Shards shards;
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Niceness.yieldingThreads("cache"));
+  private final ExecutorService thread = Background.BULK.pool("cache", 1);
   private final @Nullable Periodic watch;
   private List<?> models = List.of();
   private List<Table> tables = List.of();

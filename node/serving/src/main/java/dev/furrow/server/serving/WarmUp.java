@@ -28,7 +28,7 @@ import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.timeline.Timeline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -134,7 +134,7 @@ public final class WarmUp implements AutoCloseable {
         () ->
             CrashGuard.OF_PROCESS.runUnlessPaused(
                 Job.named("warm-up"), () -> rehearse(leastSubjects)),
-        task -> Niceness.yieldingThreads("warm-up").newThread(task).start());
+        task -> Background.BULK.threads("warm-up").newThread(task).start());
   }
 
   private List<Model> served() {

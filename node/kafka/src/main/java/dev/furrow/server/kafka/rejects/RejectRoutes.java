@@ -29,7 +29,7 @@ import dev.furrow.server.kafka.formats.RecordDecoder;
 import dev.furrow.server.kafka.rejects.RejectReplay.OnConflict;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.scheduling.FairPool;
-import dev.furrow.store.compaction.Niceness;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.timeline.Timeline;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,10 +71,10 @@ public final class RejectRoutes implements RouteGroup, AutoCloseable {
 
   /** A call may hold tens of megabytes, so few run at once, and one of each team's. */
   private final FairPool listing =
-      FairPool.patient(1, 1, MOST_WAITING, Niceness.yieldingThreads("rejects"));
+      FairPool.patient(1, 1, MOST_WAITING, Background.BULK.threads("rejects"));
 
   private final FairPool changing =
-      FairPool.patient(1, 2, MOST_WAITING, Niceness.yieldingThreads("replay"));
+      FairPool.patient(1, 2, MOST_WAITING, Background.BULK.threads("replay"));
 
   public RejectRoutes(
       Path dataFolder,

@@ -1,10 +1,9 @@
-package dev.furrow.store.compaction;
+package dev.furrow.store.pacing;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.util.concurrent.ThreadFactory;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -12,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * thread priorities. A thread takes the value of whichever starts it and can't lower that, so a
  * pool that must not yield starts its threads in advance.
  */
-public final class Niceness {
+final class Niceness {
   /** Against one busy thread, a thread this nice gets a tenth of the CPU. */
   private static final int YIELDING = 10;
 
@@ -21,13 +20,7 @@ public final class Niceness {
 
   private Niceness() {}
 
-  /** Daemon threads that get the CPU which scoring and the streams leave. */
-  public static ThreadFactory yieldingThreads(String name) {
-    ThreadFactory threads = Thread.ofPlatform().name(name + "-", 1).daemon().factory();
-    return task -> threads.newThread(() -> runYielding(task));
-  }
-
-  private static void runYielding(Runnable task) {
+  static void lowerThisThread() {
     if (System.getProperty("os.name").equals("Linux")) {
       Linker linker = Linker.nativeLinker();
       try {
@@ -48,6 +41,5 @@ public final class Niceness {
         LoggerFactory.getLogger(Niceness.class).warn("Batch work will compete with scoring", e);
       }
     }
-    task.run();
   }
 }
