@@ -40,10 +40,13 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Each fixture is the folder of a node that a release wrote and that was then killed, with the
  * answers that it gave. Never replace one: a release that changes a format adds its own, with
- * {@code -Dfurrow.writeFixture=VERSION}. A build without a number is named by its commit.
+ * {@code -Dfurrow.writeFixture=VERSION}. A build without a number is named by its commit. To have
+ * another build write it, name that build's {@code furrow} script in {@code -Dfurrow.writtenBy}.
  */
 class ReleasedFormatsTest {
   private static final Path FIXTURES = Path.of("src", "test", "resources", "released");
+  private static final List<String> BEFORE_POSTS_WERE_NOTED =
+      List.of("0.1.0.zip", "0.2.0.zip", "7a663c9.zip", "0.3.0.zip");
   private static final long START = Times.parse("2026-12-01T00:00:00Z");
   private static final List<String> FEATURES =
       List.of(
@@ -104,7 +107,10 @@ class ReleasedFormatsTest {
       JsonNode unposted =
           await()
               .until(() -> client.get("/v1/catalog").at("/tables/0/unposted"), JsonNode::isObject);
-      assertThat(unposted.get("to")).as("payments has had posts").isEqualTo(unposted.get("from"));
+      assertThat(unposted.get("to").isString()).as("payments has had posts").isTrue();
+      if (BEFORE_POSTS_WERE_NOTED.contains(fixture.getFileName().toString())) {
+        assertThat(unposted.get("to")).isEqualTo(unposted.get("from"));
+      }
     } finally {
       node.destroyForcibly().waitFor();
     }
@@ -364,13 +370,19 @@ class ReleasedFormatsTest {
   @EnabledIfSystemProperty(named = "furrow.writeFixture", matches = ".+")
   void writesThisReleasesFixture() throws Exception {
     String token =
-        Cli.in(folder)
+        launcher()
             .json("init", "--dir", "identity", "--nodes", "a=" + address, "--shards", 2)
             .get("token")
             .asString();
     Process node = startNode();
     try (FurrowClient client = connect(token)) {
-      Script script = new Script(token, questions(client, fill(client)));
+      FixtureTails tails = new FixtureTails(client, START);
+      List<Long> instants = fill(client, tails);
+      tails.fillSpillsAndLog();
+      instants.add(client.write("payments", payments(100, 10, 20)).acceptedAt());
+      List<Exchange> exchanges = questions(client, instants);
+      tails.questions().forEach(it -> exchanges.add(ask(client, it.path(), it.request())));
+      Script script = new Script(token, exchanges);
       Files.write(folder.resolve("answers.json"), Json.bytes(script));
     } finally {
       node.destroyForcibly().waitFor();
@@ -386,10 +398,11 @@ class ReleasedFormatsTest {
     }
   }
 
-  /** Leaves rows in segments and in the log, and returns instants between the steps. */
-  private List<Long> fill(FurrowClient client) {
+  /** Leaves rows in segments and in the tails, and returns instants between the steps. */
+  private List<Long> fill(FurrowClient client, FixtureTails tails) {
     Owner owner = new Owner(client);
     owner.apply(DEFINITIONS);
+    tails.fillRuns();
     TimeRange history = new TimeRange(START, START + 10 * Times.DAY);
     publish(
         client,
@@ -434,14 +447,23 @@ class ReleasedFormatsTest {
                 "/v1/models/risk/score",
                 Map.of("entity", entity, "as_of", asOf, "include_features", true)));
       }
-      exchanges.add(ask(client, "/v1/history", Map.of("entity", 4, "as_of", asOf, "limit", 20)));
+      exchanges.add(
+          ask(
+              client,
+              "/v1/history",
+              Map.of("entity", 4, "entity_type", "k", "as_of", asOf, "limit", 20)));
     }
     return exchanges;
   }
 
   private static Exchange ask(FurrowClient client, String path, Object request) {
     ObjectNode answer = (ObjectNode) client.post(path, request);
-    return new Exchange(path, Json.MAPPER.valueToTree(request), answer.without("decision_id"));
+    JsonNode asked = Json.MAPPER.valueToTree(request);
+    boolean scoresNow = path.endsWith("/score") && !asked.has("as_of");
+    return new Exchange(
+        path,
+        asked,
+        scoresNow ? answer.retain("score", "features") : answer.without("decision_id"));
   }
 
   private static Load publish(FurrowClient client, LoadRequest request, Body rows) {
@@ -483,8 +505,13 @@ class ReleasedFormatsTest {
     return Body.jsonLines(rows.getBytes(StandardCharsets.UTF_8));
   }
 
+  private Cli launcher() {
+    String writtenBy = System.getProperty("furrow.writtenBy");
+    return writtenBy == null ? Cli.in(folder) : Cli.in(folder).through(Path.of(writtenBy));
+  }
+
   private Process startNode() throws IOException {
-    return Cli.in(folder)
+    return launcher()
         .with("FURROW_NODE_JAVA_OPTS", "-Xmx512m")
         .command(
             "node",
@@ -512,7 +539,8 @@ class ReleasedFormatsTest {
 
   private static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> paths = Files.walk(from)) {
-      for (Path path : paths.toList()) {
+      // Lent files are second links to a shard's, and would triple a fixture's size.
+      for (Path path : paths.filter(it -> !it.toString().contains("shards/lent")).toList()) {
         Path target = to.resolve(from.relativize(path).toString());
         if (Files.isDirectory(path)) {
           Files.createDirectories(target);
