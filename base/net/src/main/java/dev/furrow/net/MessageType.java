@@ -94,6 +94,8 @@ public enum MessageType {
   /** Between copies, from level 6 on: do you have this segment's checkpoints, or will you soon? */
   OFFER_CHECKPOINTS(101, Lane.BULK),
   READ_CHECKPOINTS(102, Lane.BULK),
+  /** Between copies, from level 6 on: has this nightly run done this shard? Or: it has now. */
+  NIGHTLY_PROGRESS(103, Lane.DATA),
 
   // The archive, purges and crashes
   FETCH_FOR_MODEL(105, Lane.DATA),

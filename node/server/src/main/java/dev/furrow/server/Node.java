@@ -261,6 +261,8 @@ final class Node implements AutoCloseable {
                     self,
                     dataFolder,
                     timeline,
+                    transport,
+                    peerFiles,
                     calls,
                     workers,
                     metrics,

@@ -7,9 +7,11 @@ import dev.furrow.catalog.access.Role;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.features.Checkpoints;
 import dev.furrow.net.LocalNode;
+import dev.furrow.net.Transport;
 import dev.furrow.registry.Command;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.RouteGroup;
@@ -28,13 +30,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The batch path's daily run: on every shard it checks a sample of the checkpoints against their
  * raw events. A run that is asked for first purges what is erased, and brings the {@link
  * DailyUpkeep} of those copies forward. The registry's leader starts a run that is due, so a new
- * leader repeats one that was cut short.
+ * leader {@linkplain NightlyProgress takes up} one that was cut short, as does a caller's retry.
  */
 public final class Nightly implements RouteGroup, AutoCloseable {
   private static final Duration PAUSE = Duration.ofSeconds(5);
@@ -45,6 +48,13 @@ public final class Nightly implements RouteGroup, AutoCloseable {
   /** A store with fewer checkpoints than this in its sample has all of them checked. */
   private static final int SMALL_SAMPLE = 20;
 
+  /**
+   * What a shard is to do.
+   *
+   * @param run the same for every attempt
+   */
+  private record Order(String run, boolean tendsFirst) {}
+
   private final LocalNode self;
   private final Path dataFolder;
   private final Timeline timeline;
@@ -54,12 +64,15 @@ public final class Nightly implements RouteGroup, AutoCloseable {
   private final Runnable purge;
   private final SharedJobs<ShardStore, Checkpoints.Verification> verifications;
   private final ShardCall<byte[], byte[]> onShard;
+  private final ShardCall<byte[], byte[]> onShardBeforeLevel6;
   private final Periodic schedule;
 
   public Nightly(
       LocalNode self,
       Path dataFolder,
       Timeline timeline,
+      Transport transport,
+      PeerFiles peers,
       ShardCalls calls,
       Workers workers,
       MeterRegistry metrics,
@@ -74,7 +87,18 @@ public final class Nightly implements RouteGroup, AutoCloseable {
     this.checkpoints = checkpoints;
     this.daily = daily;
     verifications = new SharedJobs<>(daily.checking());
+    NightlyProgress progress = new NightlyProgress(transport, peers);
     onShard =
+        calls.async(
+            "nightly-once",
+            ShardCalls.Pace.WHOLE_COPY,
+            (shard, store, body) -> {
+              Order order = Json.read(body, Order.class);
+              return progress
+                  .once(order.run(), shard, () -> check(shard, store, order.tendsFirst()))
+                  .thenApply(Json::bytes);
+            });
+    onShardBeforeLevel6 =
         calls.async(
             "nightly",
             ShardCalls.Pace.WHOLE_COPY,
@@ -89,17 +113,19 @@ public final class Nightly implements RouteGroup, AutoCloseable {
     routes.post(
         "/v1/nightly",
         Access.role(Role.ADMINISTRATOR),
-        _ -> {
+        request -> {
           purge.run();
-          return run(/* tendsFirst= */ true);
+          Object key = Objects.requireNonNullElseGet(request.idempotencyKey(), UUID::randomUUID);
+          return run(new Order("asked " + key, /* tendsFirst= */ true));
         });
   }
 
   /** Returns once a run that is due has ended. Only the leader does anything. */
   public synchronized void runIfDue() {
     if (timeline.isLeader() && timeline.catalog().created()) {
-      if (lastStart() < daily.lastDue(timeline.time())) {
-        run(/* tendsFirst= */ false);
+      long due = daily.lastDue(timeline.time());
+      if (lastStart() < due) {
+        run(new Order("due " + due, /* tendsFirst= */ false));
       }
     }
   }
@@ -117,12 +143,14 @@ public final class Nightly implements RouteGroup, AutoCloseable {
         : 0;
   }
 
-  private NightlyRun run(boolean tendsFirst) {
+  private NightlyRun run(Order order) {
     long startedAt = Futures.await(timeline.barrier());
+    List<byte[]> answers =
+        timeline.catalog().cluster().level().isAtLeast(Level.V0_6)
+            ? onShard.onAll(startedAt, Json.bytes(order))
+            : onShardBeforeLevel6.onAll(startedAt, Json.bytes(order.tendsFirst()));
     List<Checkpoints.Verification> shards =
-        onShard.onAll(startedAt, Json.bytes(tendsFirst)).stream()
-            .map(answer -> Json.read(answer, Checkpoints.Verification.class))
-            .toList();
+        answers.stream().map(answer -> Json.read(answer, Checkpoints.Verification.class)).toList();
     Command record =
         new Command.RecordNightlyRun(
             startedAt,
