@@ -38,7 +38,7 @@ class Ranges(Model[State]):
     rules: ClassVar = {
         "stray": "a reader that clears lanes passes no stray",
         "level": "a lane is first cleared by a cursor that began at every shard's offset",
-        "resume": "a reader of only the homes carries on from a cleared lane",
+        "resume": "a reader of only the homes carries on from a cleared or unread lane",
         "skip": "another shard skips only to a cleared lane",
     }
 
@@ -64,7 +64,7 @@ class Ranges(Model[State]):
             first = home.offset if self.broken == "level" else min(home.offset, other.offset)
             if end >= max(home.offset, other.offset) and self.passes(s, first, end):
                 yield "CLEARING", self.read(s, HOME, Lane(end, True))
-            resumes = home.cleared or self.broken == "resume"
+            resumes = home.cleared or home.offset == 0 or self.broken == "resume"
             if resumes and home.offset < end and self.passes(s, home.offset, end):
                 yield "HOMES", self.read(s, HOME, Lane(end, True))
         if (home.cleared or self.broken == "skip") and other.offset < home.offset:

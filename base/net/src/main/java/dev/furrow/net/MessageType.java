@@ -81,6 +81,8 @@ public enum MessageType {
   STREAM_REPORT(82, Lane.DATA),
   /** Beside the heartbeats, so a leader that does not get these is replaced. */
   FLOOR_REPORT(83, Lane.CONTROL),
+  /** From level 6 on: where do these partitions stand in these shards? */
+  STORED_LANES(84, Lane.DATA),
 
   // Upkeep
   CONFIRM_ANNEX(88, Lane.DATA),

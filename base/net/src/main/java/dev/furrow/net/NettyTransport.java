@@ -2,6 +2,7 @@ package dev.furrow.net;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.atomic.LongAdder;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.net.MessageType.Lane;
@@ -54,6 +55,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final @Nullable SslContext listenerTls;
   private final @Nullable SslContext callerTls;
   private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<Lane, LongAdder> received = new EnumMap<>(Lane.class);
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
 
   /** A loop that closes drops its timers, which would leave these waiting for ever. */
@@ -88,6 +90,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     bulk = new EventLoops("peer-bulk", Math.clamp(cores / 2, 1, 4));
     for (Lane lane : Lane.values()) {
       selfLoops.put(lane, loopFor(new Track(lane, 0)));
+      received.put(lane, new LongAdder());
     }
     control.listen(self.listenHost(), self.address().peerPort(), this::accept);
     long idle = idleAfter.toNanos();
@@ -127,9 +130,20 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   @Override
   public void on(MessageType type, Handler handler) {
-    if (handlers.putIfAbsent(type.id(), handler) != null) {
+    LongAdder count = requireNonNull(received.get(type.lane()));
+    Handler counted =
+        (from, body) -> {
+          count.increment();
+          return handler.handle(from, body);
+        };
+    if (handlers.putIfAbsent(type.id(), counted) != null) {
       throw new IllegalStateException("two handlers for message type " + type.id());
     }
+  }
+
+  /** How many messages and calls this node has been sent on a lane, not counting replies. */
+  public long received(Lane lane) {
+    return requireNonNull(received.get(lane)).sum();
   }
 
   @Override

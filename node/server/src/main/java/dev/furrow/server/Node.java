@@ -1,5 +1,6 @@
 package dev.furrow.server;
 
+import dev.furrow.server.admin.PeerMeters;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.backup.ArchiveSeeds;
 import dev.furrow.backup.FolderSeeds;
@@ -287,6 +288,7 @@ final class Node implements AutoCloseable {
                         new Metrics(
                             self, dataFolder, timeline, shards, storage, tokens, accounts, metrics))
                     .observer()));
+    PeerMeters.bind(metrics, transport, shards);
     transport.carryRequestsOn(http.crew());
     timeline.start();
     LOG.info("Node {} of {} has started", self, self.cluster());

@@ -13,7 +13,8 @@ import java.util.TreeMap;
  * @param loads what each reader has said since the partitions last moved, in percent of a core
  */
 public record Demand(int readers, Map<String, Integer> loads) {
-  public static final Demand UNLIMITED = new Demand(Integer.MAX_VALUE, Map.of());
+  /** A new topic's, and the least after a surge. So many read several million records a second. */
+  public static final Demand AMPLE = new Demand(8, Map.of());
 
   /** The load of a reader that is falling behind, or soon could. */
   public static final int SATURATED = 100;
@@ -33,7 +34,7 @@ public record Demand(int readers, Map<String, Integer> loads) {
       return this;
     }
     if (load >= SATURATED) {
-      return UNLIMITED;
+      return new Demand(Math.max(readers, afterSurge(owners.size())), Map.of());
     }
     Map<String, Integer> all = new TreeMap<>(loads);
     all.put(node, load);
@@ -41,6 +42,15 @@ public record Demand(int readers, Map<String, Integer> loads) {
     int needed = Math.max(LEAST_READERS, Math.ceilDiv(total, LOAD_PER_READER));
     boolean shrinks = all.keySet().containsAll(owners) && 2 * needed <= owners.size();
     return new Demand(shrinks ? needed : Math.max(readers, needed), all);
+  }
+
+  /** Whether a saturated reader, one of so many, would get no more help by saying so. */
+  public boolean allowsForSurge(int owners) {
+    return readers >= afterSurge(owners);
+  }
+
+  private static int afterSurge(int owners) {
+    return Math.max(AMPLE.readers, 2 * owners);
   }
 
   Demand withoutLoads() {

@@ -41,7 +41,7 @@ public record Partitions(
     // Older records have none of these.
     trials = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(trials, Map.of())));
     proven = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(proven, Map.of())));
-    demand = requireNonNullElse(demand, Demand.UNLIMITED);
+    demand = requireNonNullElse(demand, Demand.AMPLE);
     usual = requireNonNullElse(usual, UsualFields.UNKNOWN);
     cutOffAt = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(cutOffAt, Map.of())));
   }
@@ -53,7 +53,7 @@ public record Partitions(
         Map.of(),
         Map.of(),
         Map.of(),
-        Demand.UNLIMITED,
+        Demand.AMPLE,
         Times.NEVER,
         UsualFields.UNKNOWN,
         Map.of(),
@@ -115,11 +115,18 @@ public record Partitions(
   }
 
   public List<Integer> ownedBy(String node) {
-    return List.copyOf(keeping(owners, node::equals).keySet());
+    return partitionsOf(node, owners);
   }
 
   public List<Integer> triedBy(String node) {
-    return List.copyOf(keeping(trials, node::equals).keySet());
+    return partitionsOf(node, trials);
+  }
+
+  private List<Integer> partitionsOf(String node, Map<Integer, String> readers) {
+    return readers.entrySet().stream()
+        .filter(reader -> reader.getKey() < count && reader.getValue().equals(node))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private Map<Integer, String> keeping(Map<Integer, String> readers, Predicate<String> node) {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Collections.frequency;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.Demand;
@@ -139,6 +140,23 @@ class ConsumersTest {
 
     String[] rest = Stream.of(all).filter(name -> !name.equals(reader)).toArray(String[]::new);
     assertThat(shares(after(narrow, rest).owners(), rest)).containsExactlyInAnyOrder(6, 6, 0, 0, 0);
+  }
+
+  @Test
+  void aLargeClusterStartsATopicOnEightNodesAndDoublesThemForEachSurge() {
+    String[] all = IntStream.range(0, 40).mapToObj(i -> "n" + i).toArray(String[]::new);
+    Partitions topic = start(160, all);
+    assertThat(Set.copyOf(topic.owners().values())).hasSize(8);
+
+    for (int readers : List.of(16, 32, 40)) {
+      // Every reader says so, and that still counts once.
+      topic = after(loaded(topic, Demand.SATURATED), all);
+      for (String tried : Set.copyOf(topic.trials().values())) {
+        topic = topic.withTrialPassedBy(tried, 1);
+      }
+      topic = after(topic, all);
+      assertThat(Set.copyOf(topic.owners().values())).hasSize(readers);
+    }
   }
 
   @Test

@@ -125,6 +125,7 @@ public final class ShardHost implements Shards, AutoCloseable {
 
   private volatile List<ShardReport> reports = List.of();
   private volatile List<CopyStatus> status = List.of();
+  private volatile long loggedRecords;
   private boolean reportIsDue;
 
   /** Reads the write-ahead log. Stores open once the first update says which ones are wanted. */
@@ -234,6 +235,11 @@ public final class ShardHost implements Shards, AutoCloseable {
   public boolean arePurged(long purge) {
     return folders.values().stream().allMatch(folder -> folder.isPurged(purge))
         && !lender.lendsFromBefore(purge);
+  }
+
+  /** How many records the write-ahead log has been given, as of the last tick. */
+  public long loggedRecords() {
+    return loggedRecords;
   }
 
   /** See {@link WriteAheadLog#syncWait}. */
@@ -430,6 +436,7 @@ public final class ShardHost implements Shards, AutoCloseable {
     auditor.tick();
     reports = ownReports();
     status = replicas.status();
+    loggedRecords = wal.lastSequence();
   }
 
   private long alarm(long latest) {

@@ -94,7 +94,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
     this.timeline = timeline;
     this.shards = shards;
     this.metrics = metrics;
-    opener = new FeedOpener(timeline, shards, calls);
+    opener = new FeedOpener(transport, timeline, shards, calls);
     sweeper = new Sweeper(self.name(), timeline, shards, calls);
     floors = new Floors(transport, timeline, shards);
     quarantine = new Quarantine(timeline, shards, calls, metrics);

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.reader;
 
+import dev.furrow.net.Transport;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -31,33 +32,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a {@link ShardFeed} from the offsets that its shard holds. */
 public final class FeedOpener {
-  record Lanes(int tableId, int count) {}
-
-  /**
-   * @param prints null from a node of release 0.5.0
-   */
-  record Stored(long[] offsets, long[] lineages, long[] watermarks, long @Nullable [] prints) {
-    long print(int lane) {
-      return prints == null ? LaneMark.NO_PRINT : prints[lane];
-    }
-  }
-
   private final Timeline timeline;
   private final Shards shards;
   private final LaneMarkPool pool;
-  private final ShardCall<Lanes, Stored> storedLanes;
+  private final LaneLookup lookup;
 
-  public FeedOpener(Timeline timeline, Shards shards, ShardCalls calls) {
+  public FeedOpener(Transport transport, Timeline timeline, Shards shards, ShardCalls calls) {
     this.timeline = timeline;
     this.shards = shards;
     pool = LaneMarkPool.of(shards);
-    storedLanes =
-        calls.json(
-            "kafka-lanes",
-            ShardCalls.Pace.INTERACTIVE,
-            Lanes.class,
-            Stored.class,
-            (_, store, lanes) -> read(store, lanes));
+    lookup = new LaneLookup(transport, timeline, shards, calls);
   }
 
   /** Waits, and throws {@link FurrowException} while the shard cannot take writes. */
@@ -65,62 +49,60 @@ public final class FeedOpener {
     Topic topic = part.topic();
     int shard = part.shard();
     long time = Futures.await(knock(shard, schema.id())).acceptedAt();
-    Stored stored =
-        Futures.await(storedLanes.on(shard, time, new Lanes(schema.id(), topic.partitionCount())));
-    boolean allResume = topic.own().stream().allMatch(p -> resumes(topic, stored.offsets()[p]));
+    Map<Integer, StoredLane> stored = Futures.await(lookup.find(shard, time, schema.id(), topic));
+    boolean allResume = stored.values().stream().allMatch(lane -> resumes(topic, lane.offset()));
     Map<Integer, TopicWatch.Start> starts = allResume ? Map.of() : watch.starts();
     ShardFeed.Lanes lanes = new ShardFeed.Lanes(topic.partitionCount());
     for (int partition : topic.own()) {
-      long offset = stored.offsets()[partition];
-      long lineage = stored.lineages()[partition];
-      Position position = Topic.positionOf(offset, lineage).printed(stored.print(partition));
+      StoredLane lane = Objects.requireNonNull(stored.get(partition));
+      long offset = lane.offset();
+      long lineage = lane.lineage();
+      Position position = Topic.positionOf(offset, lineage).printed(lane.print());
       if (!resumes(topic, offset)) {
         TopicWatch.Start start = Objects.requireNonNull(starts.get(partition));
         // Reading a record again would undo whatever has corrected it since.
         if (!isPast(start, topic, offset, lineage)) {
           position = start.position();
-          lossBefore(start, topic, stored, partition, losses.isOfFormerTopic(lineage))
+          lossBefore(start, topic, lane, partition, losses.isOfFormerTopic(lineage))
               .ifPresent(losses::record);
           if (!start.isOldest()) {
             lanes.noteFoundByTime(partition);
           }
         }
       }
-      lanes.set(partition, offset, position, stored.watermarks()[partition]);
+      lanes.set(partition, offset, position, lane.watermark());
     }
-    if (areCleared(topic, stored)) {
+    // A home that has read nothing starts where any shard would, so nothing before is owed.
+    if (stored.values().stream()
+        .allMatch(lane -> lane.offset() == LaneMark.NO_OFFSET || isCleared(topic, lane))) {
       lanes.noteCleared();
     }
     return new ShardFeed(write -> pool.write(shard, write), part, schema, lanes);
   }
 
-  private static boolean areCleared(Topic topic, Stored stored) {
-    return topic.own().stream()
-        .allMatch(
-            p ->
-                resumes(topic, stored.offsets()[p])
-                    && Topic.clearedAmong(stored.lineages()[p]) == topic.partitionCount());
+  private static boolean isCleared(Topic topic, StoredLane lane) {
+    return resumes(topic, lane.offset())
+        && Topic.clearedAmong(lane.lineage()) == topic.partitionCount();
   }
 
   /** Any copy will do, however far behind: a lane that was once cleared was so for good reason. */
   CompletableFuture<ShardFeed> openStandIn(ShardFeed.Part part, TableSchema schema) {
     Topic topic = part.topic();
-    return storedLanes
-        .on(part.shard(), 0, new Lanes(schema.id(), topic.partitionCount()))
+    return lookup
+        .find(part.shard(), 0, schema.id(), topic)
         .thenApply(
             stored -> {
-              if (!areCleared(topic, stored)) {
+              if (!stored.values().stream().allMatch(lane -> isCleared(topic, lane))) {
                 throw FurrowException.unavailable("the shard's lanes are not cleared");
               }
               ShardFeed.Lanes lanes = new ShardFeed.Lanes(topic.partitionCount());
-              for (int p : topic.own()) {
-                long offset = stored.offsets()[p];
-                lanes.set(
-                    p,
-                    offset,
-                    Topic.positionOf(offset, stored.lineages()[p]),
-                    stored.watermarks()[p]);
-              }
+              stored.forEach(
+                  (partition, lane) ->
+                      lanes.set(
+                          partition,
+                          lane.offset(),
+                          Topic.positionOf(lane.offset(), lane.lineage()),
+                          lane.watermark()));
               var taken = CompletableFuture.completedFuture(new Receipt(Times.NEVER, true));
               return new ShardFeed(_ -> taken, part, schema, lanes);
             });
@@ -140,13 +122,12 @@ public final class FeedOpener {
     RegistryContact.require(timeline);
     long time = timeline.time();
     ShardMap map = timeline.shardMap();
-    Lanes lanes = new Lanes(tableId, topic.partitionCount());
-    Map<Integer, Stored> stored = new ConcurrentHashMap<>();
+    Map<Integer, Map<Integer, StoredLane>> stored = new ConcurrentHashMap<>();
     Futures.awaitAll(
         map.ids().stream()
             .map(
                 shard ->
-                    storedLanes.on(shard, time, lanes).thenAccept(its -> stored.put(shard, its)))
+                    lookup.find(shard, time, tableId, topic).thenAccept(its -> stored.put(shard, its)))
             .toList());
     List<CompletableFuture<Receipt>> writes = new ArrayList<>();
     Widening.marks(topic, map, stored)
@@ -164,22 +145,6 @@ public final class FeedOpener {
     return shards.write(shard, ShardWrite.streamed(tableId, RowBatch.EMPTY, List.of()));
   }
 
-  private static Stored read(ShardStore store, Lanes lanes) {
-    long[] prints = new long[lanes.count()];
-    Stored stored =
-        new Stored(
-            new long[lanes.count()], new long[lanes.count()], new long[lanes.count()], prints);
-    for (int lane = 0; lane < lanes.count(); lane++) {
-      // First, so that it is never of a later write than the lineage that vouches for it.
-      stored.watermarks()[lane] = store.watermark(lanes.tableId(), lane, store.readableAt());
-      LanePosition position = store.position(lanes.tableId(), lane);
-      stored.offsets()[lane] = position.nextOffset();
-      stored.lineages()[lane] = position.lineage();
-      prints[lane] = position.print();
-    }
-    return stored;
-  }
-
   private static boolean resumes(Topic topic, long stored) {
     return topic.issued(stored) && Topic.offsetOf(stored) != Topic.TRUNCATED;
   }
@@ -193,17 +158,17 @@ public final class FeedOpener {
 
   /** What a shard will never get of a partition that starts afresh, as {@code start_from} says. */
   private static Optional<Loss> lossBefore(
-      TopicWatch.Start start, Topic topic, Stored stored, int partition, boolean hadOtherTopic) {
-    long offset = stored.offsets()[partition];
+      TopicWatch.Start start, Topic topic, StoredLane lane, int partition, boolean hadOtherTopic) {
+    long offset = lane.offset();
     boolean unread = hadOtherTopic || offset == LaneMark.NO_OFFSET;
     long resumesAt = start.position().offset();
-    long watermark = stored.watermarks()[partition];
+    long watermark = lane.watermark();
     if (!unread && Topic.offsetOf(offset) == Topic.TRUNCATED) {
       return Optional.of(
           new Loss(Gap.Cause.TRUNCATION, partition, resumesAt, Times.BEGINNING, Times.NEVER));
     }
     Gap.Cause cause;
-    if (!unread && !topic.isNamedBy(stored.lineages()[partition])) {
+    if (!unread && !topic.isNamedBy(lane.lineage())) {
       cause = Gap.Cause.RECREATED;
     } else if (resumesAt > (unread ? 0 : Topic.offsetOf(offset))) {
       cause = start.isOldest() ? Gap.Cause.RETENTION : Gap.Cause.SKIPPED;

@@ -10,7 +10,6 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.replication.Shards;
-import dev.furrow.server.kafka.reader.FeedOpener.Lanes;
 import dev.furrow.server.node.Addresses;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
@@ -52,6 +51,8 @@ public final class Floors {
 
   /** A reader that has no news still reports this often, for a new leader's sake. */
   private static final int BEATS_PER_REMINDER = 16;
+
+  record Lanes(int tableId, int count) {}
 
   /**
    * @param ofStraysOnly false below level 6, where the homes have their records too

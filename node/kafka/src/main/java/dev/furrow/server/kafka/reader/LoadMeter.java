@@ -1,11 +1,15 @@
 package dev.furrow.server.kafka.reader;
 
+import java.util.Set;
+import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.Demand;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.function.LongSupplier;
 
-/** Measures how hard a reader's thread works, and says when the registry should hear of it. */
+/**
+ * Measures how hard a reader's thread works at reading, and says when the registry should hear of it. Its writing does not count, since every further reader would add as much again.
+ */
 final class LoadMeter {
   private static final long SHORT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LONG_NANOS = Duration.ofSeconds(20).toNanos();
@@ -32,8 +36,13 @@ final class LoadMeter {
     shortStart = longStart = new Sample(nanos, cpuNanos.getAsLong());
   }
 
-  /** Call after every round. Returns the load to report, if any. */
-  OptionalInt afterRound(long nanos, boolean behind, Demand known) {
+  /**
+   * Call after every round. Returns the load to report, if any.
+   *
+   * @param behind though no shard holds it back
+   */
+  OptionalInt afterRound(long nanos, boolean behind, Partitions topic) {
+    Demand known = topic.demand();
     caughtUp |= !behind;
     if (nanos - shortStart.nanos() < SHORT_NANOS) {
       return OptionalInt.empty();
@@ -45,7 +54,7 @@ final class LoadMeter {
     caughtUp = false;
     if (saturated) {
       longStart = now;
-      return known.equals(Demand.UNLIMITED)
+      return known.allowsForSurge(Set.copyOf(topic.owners().values()).size())
           ? OptionalInt.empty()
           : OptionalInt.of(Demand.SATURATED);
     }

@@ -4,7 +4,7 @@ import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.LaneMark;
 import dev.furrow.server.kafka.client.Topic;
-import dev.furrow.server.kafka.reader.FeedOpener.Lanes;
+import dev.furrow.server.kafka.reader.Floors.Lanes;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.furrow.server.kafka.reader;
 
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.core.FurrowException;
@@ -66,6 +68,7 @@ final class Session implements AutoCloseable {
 
   private static final long SETTLING_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MOST_CURSORS = 3;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final Timeline timeline;
   private final Shards shards;
@@ -92,6 +95,7 @@ final class Session implements AutoCloseable {
 
   private long takenBefore;
   private boolean hurries;
+  private long writingCpuNanos;
 
   /** When it last took a record, or had trouble with a shard. */
   private long stirredAt = dueAt;
@@ -147,14 +151,10 @@ final class Session implements AutoCloseable {
         if (!isSilent && !takeUpToNow(cursor)) {
           return false;
         }
-        cursor.endRound();
+        asWriting(cursor::endRound);
       }
     }
-    shards.together(
-        () ->
-            cursors.forEach(
-                cursor ->
-                    cursor.pump().forEach(feed -> open(feed.shard(), feed.hasUnstoredRows()))));
+    asWriting(() -> shards.together(this::pump));
     if (scout != null) {
       scout.round(map, fed, this::feedOf);
     }
@@ -178,6 +178,23 @@ final class Session implements AutoCloseable {
       dueAt = rounds.next(dueAt, now);
     }
     return true;
+  }
+
+  private void pump() {
+    for (Cursor cursor : cursors) {
+      cursor.pump().forEach(feed -> open(feed.shard(), feed.hasUnstoredRows()));
+    }
+  }
+
+  private void asWriting(Runnable work) {
+    long before = THREADS.getCurrentThreadCpuTime();
+    work.run();
+    writingCpuNanos += THREADS.getCurrentThreadCpuTime() - before;
+  }
+
+  /** The thread's CPU time, but for what this session spent on its writes. */
+  long readingCpuNanos() {
+    return THREADS.getCurrentThreadCpuTime() - writingCpuNanos;
   }
 
   private @Nullable ShardFeed feedOf(int shard) {
@@ -293,8 +310,15 @@ final class Session implements AutoCloseable {
     return 2 * prompt >= fed.size();
   }
 
+  /** Whether it is behind, though the shards take its writes as fast as they come. */
+  boolean isBehindAtReading() {
+    return isBehind()
+        && cursors.stream().anyMatch(Cursor::hasRoom)
+        && usualWait(System.nanoTime()) <= SLOW_WRITE_NANOS;
+  }
+
   /** Whether even the foremost cursor has much left to read. */
-  boolean isBehind() {
+  private boolean isBehind() {
     return cursors.stream().mapToLong(Cursor::backlog).min().orElse(0) > NEAR;
   }
 

@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 /** The thread that reads one table's topic on one node, for as long as it has an assignment. */
 public final class TopicReader {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final LocalNode localNode;
   private final Path dataFolder;
@@ -216,8 +215,8 @@ public final class TopicReader {
         && assignment.table().everHadRanges()) {
       opener.widen(tableId, context.topic());
     }
-    LoadMeter meter = new LoadMeter(self, THREADS::getCurrentThreadCpuTime, System.nanoTime());
     Session session = new Session(timeline, shards, context, clients, recipients);
+    LoadMeter meter = new LoadMeter(self, session::readingCpuNanos, System.nanoTime());
     try (session) {
       if (assignment.isRanged() && !assignment.onTrial()) {
         floors.add(session.progress());
@@ -230,7 +229,10 @@ public final class TopicReader {
         reach.note(watch.reachesLeaders(), session.reachesShards());
 
         if (destination instanceof Storing) {
-          reportLoad(meter, session.isBehind());
+          // Ranges are read where they are stored, whatever their load.
+          if (!assignment.isRanged()) {
+            reportLoad(meter, session.isBehindAtReading());
+          }
           reportMisKeying(assignment.table());
           if (session.hasCaughtUpAgain()) {
             guard.clear(assignment.jobs());
@@ -269,7 +271,7 @@ public final class TopicReader {
     if (topic == null || !topic.owners().containsValue(self)) {
       return;
     }
-    OptionalInt load = meter.afterRound(System.nanoTime(), behind, topic.demand());
+    OptionalInt load = meter.afterRound(System.nanoTime(), behind, topic);
     if (load.isPresent()) {
       // Reading does not wait for it: the meter repeats a report that the catalog lacks.
       Command report = new Command.ReportReaderLoad(tableId, self, load.getAsInt());

@@ -1,9 +1,9 @@
 package dev.furrow.server.kafka.reader;
 
+import java.util.Objects;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.rows.LaneMark;
 import dev.furrow.server.kafka.client.Topic;
-import dev.furrow.server.kafka.reader.FeedOpener.Stored;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,27 +19,29 @@ final class Widening {
 
   /** The marks that do so, by shard. */
   static Map<Integer, List<LaneMark>> marks(
-      Topic topic, ShardMap map, Map<Integer, Stored> byShard) {
+      Topic topic, ShardMap map, Map<Integer, Map<Integer, StoredLane>> byShard) {
     Map<Integer, List<LaneMark>> marks = new TreeMap<>();
     for (int lane : topic.own()) {
-      Stored cleared =
+      StoredLane cleared =
           byShard.values().stream()
-              .filter(stored -> Topic.clearedAmong(stored.lineages()[lane]) > 0)
+.map(lanes -> lanes.get(lane))
+              .filter(stored -> Topic.clearedAmong(stored.lineage()) > 0)
               .max(
-                  Comparator.comparing((Stored stored) -> topic.isNamedBy(stored.lineages()[lane]))
-                      .thenComparingLong(stored -> Topic.offsetOf(stored.offsets()[lane]))
-                      .thenComparingLong(stored -> stored.watermarks()[lane]))
+                  Comparator.comparing((StoredLane stored) -> topic.isNamedBy(stored.lineage()))
+                      .thenComparingLong(stored -> Topic.offsetOf(stored.offset()))
+                      .thenComparingLong(stored -> stored.watermark()))
               .orElse(null);
       if (cleared == null) {
         continue;
       }
-      long lineage = cleared.lineages()[lane];
+      long lineage = cleared.lineage();
       List<Integer> homes = map.overlapping(ShardMap.of(Topic.clearedAmong(lineage)).rangeOf(lane));
       byShard.forEach(
-          (shard, stored) -> {
-            if (!homes.contains(shard) && isBehind(stored, cleared, lane)) {
-              long from = stored.offsets()[lane];
-              long to = cleared.offsets()[lane];
+          (shard, lanes) -> {
+StoredLane stored = Objects.requireNonNull(lanes.get(lane));
+            if (!homes.contains(shard) && isBehind(stored, cleared)) {
+              long from = stored.offset();
+              long to = cleared.offset();
               marks
                   .computeIfAbsent(shard, _ -> new ArrayList<>())
                   .add(
@@ -48,9 +50,9 @@ final class Widening {
                               topic.partitionCount(),
                               from,
                               to,
-                              cleared.watermarks()[lane],
+                              cleared.watermark(),
                               lineage)
-                          .withPrint(cleared.print(lane)));
+                          .withPrint(cleared.print()));
             }
           });
     }
@@ -58,14 +60,14 @@ final class Widening {
   }
 
   /** A lane of another topic, or one from after a truncation, is safely left where it is. */
-  private static boolean isBehind(Stored stored, Stored cleared, int lane) {
-    long own = stored.lineages()[lane];
-    long other = cleared.lineages()[lane];
-    long ahead = Topic.offsetOf(cleared.offsets()[lane]) - Topic.offsetOf(stored.offsets()[lane]);
-    return stored.offsets()[lane] == LaneMark.NO_OFFSET
+  private static boolean isBehind(StoredLane stored, StoredLane cleared) {
+    long own = stored.lineage();
+    long other = cleared.lineage();
+    long ahead = Topic.offsetOf(cleared.offset()) - Topic.offsetOf(stored.offset());
+    return stored.offset() == LaneMark.NO_OFFSET
         || (Topic.areOfOneTopic(own, other)
             && Topic.epochOf(own) <= Topic.epochOf(other)
             && (ahead > 0
-                || (ahead == 0 && stored.watermarks()[lane] < cleared.watermarks()[lane])));
+                || (ahead == 0 && stored.watermark() < cleared.watermark())));
   }
 }

@@ -2,6 +2,9 @@ package dev.furrow.server.kafka.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.catalog.shards.UsualFields;
+import dev.furrow.core.Times;
+import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.Demand;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +21,7 @@ class LoadMeterTest {
 
   @Test
   void aSteadyLoadIsReportedOnlyWhenItIsNews() {
-    assertThat(reports(20, 10, false, Demand.UNLIMITED)).containsExactly(10);
+    assertThat(reports(20, 10, false, Demand.AMPLE)).containsExactly(10);
     assertThat(reports(60, 12, false, KNOWN)).isEmpty();
     assertThat(reports(20, 30, false, KNOWN)).containsExactly(30);
   }
@@ -27,15 +30,16 @@ class LoadMeterTest {
   void aBusyOrStarvedReaderAsksForHelpWithinASecond() {
     assertThat(reports(1, 90, false, KNOWN)).containsExactly(Demand.SATURATED);
     assertThat(reports(1, 10, true, KNOWN)).containsExactly(Demand.SATURATED);
-    assertThat(reports(60, 10, true, Demand.UNLIMITED)).isEmpty();
+    assertThat(reports(60, 10, true, Demand.AMPLE)).isEmpty();
   }
 
   private List<Integer> reports(int seconds, int percent, boolean behind, Demand known) {
+    Partitions topic = new Partitions(16, 2, Map.of(0, "a", 1, "b"), Map.of(), Map.of(), known, Times.NEVER, UsualFields.UNKNOWN, Map.of(), null);
     List<Integer> reports = new ArrayList<>();
     for (int round = 0; round < 50 * seconds; round++) {
       nanos += ROUND_NANOS;
       cpuNanos += ROUND_NANOS * percent / 100;
-      meter.afterRound(nanos, behind, known).ifPresent(reports::add);
+      meter.afterRound(nanos, behind, topic).ifPresent(reports::add);
     }
     return reports;
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.rows.LaneMark;
 import dev.furrow.server.kafka.client.Topic;
-import dev.furrow.server.kafka.reader.FeedOpener.Stored;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
@@ -13,20 +12,20 @@ import org.junit.jupiter.api.Test;
 
 class WideningTest {
   private static final Topic HALVES = new Topic(Uuid.ONE_UUID, 0, 7, 2, List.of(0));
-  private static final Stored CLEARED = lane(200, HALVES.clearedLineage(3));
+  private static final StoredLane CLEARED = lane(200, HALVES.clearedLineage(3));
 
-  private static Stored lane(long offset, long lineage) {
-    return new Stored(new long[] {offset}, new long[] {lineage}, new long[] {offset}, null);
+  private static StoredLane lane(long offset, long lineage) {
+    return new StoredLane(offset, lineage, offset, LaneMark.NO_PRINT);
   }
 
-  private static Map<Integer, List<LaneMark>> marks(Topic topic, int shard, Stored lane) {
-    return Widening.marks(topic, ShardMap.of(4), Map.of(0, CLEARED, shard, lane));
+  private static Map<Integer, List<LaneMark>> marks(Topic topic, int shard, StoredLane lane) {
+    return Widening.marks(topic, ShardMap.of(4), Map.of(0, Map.of(0, CLEARED), shard, Map.of(0, lane)));
   }
 
   @Test
   void aShardSkipsOnlyIfItWasOutsideTheRangeAsThatWasCleared() {
     Topic grown = new Topic(Uuid.ONE_UUID, 0, 7, 4, List.of(0));
-    Stored behind = lane(100, HALVES.lineage(3));
+    StoredLane behind = lane(100, HALVES.lineage(3));
 
     assertThat(marks(grown, 1, behind)).isEmpty();
     assertThat(marks(grown, 2, behind).get(2))
