@@ -57,6 +57,8 @@ public enum MessageType {
   STAGED_VIA(49, Lane.BULK),
   CHECK_LINK(50, Lane.DATA),
   LINK_COMPLAINT(51, Lane.CONTROL),
+  /** From a primary, from level 6 on: these writes of your bundle are answered already. */
+  EARLY_RECEIPTS(58, Lane.DATA),
 
   // Requests and administration
   INTERACTIVE_CALL(64, Lane.REQUESTS),

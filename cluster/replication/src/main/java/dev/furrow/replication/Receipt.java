@@ -1,6 +1,7 @@
 package dev.furrow.replication;
 
 import dev.furrow.core.Bytes;
+import java.util.List;
 
 /**
  * The answer to a write that reached the shard's log.
@@ -11,10 +12,16 @@ import dev.furrow.core.Bytes;
  * @param hiddenRows its streamed rows that a load, import or patch keeps from every read
  * @param inDoubt it was turned down since an earlier attempt may be stored; {@link Shards#write}
  *     fails then
+ * @param pieces of an entry that packs several writes, the answer to each. No writer sees any.
  */
-public record Receipt(long acceptedAt, boolean applied, int hiddenRows, boolean inDoubt) {
+public record Receipt(
+    long acceptedAt, boolean applied, int hiddenRows, boolean inDoubt, List<Receipt> pieces) {
   private static final int APPLIED = 1;
   private static final int IN_DOUBT = 2;
+
+  public Receipt(long acceptedAt, boolean applied, int hiddenRows, boolean inDoubt) {
+    this(acceptedAt, applied, hiddenRows, inDoubt, List.of());
+  }
 
   public Receipt(long acceptedAt, boolean applied, int hiddenRows) {
     this(acceptedAt, applied, hiddenRows, false);
@@ -22,6 +29,11 @@ public record Receipt(long acceptedAt, boolean applied, int hiddenRows, boolean 
 
   public Receipt(long acceptedAt, boolean applied) {
     this(acceptedAt, applied, 0);
+  }
+
+  /** The answer to an entry of these writes. */
+  public static Receipt ofEntry(long acceptedAt, List<Receipt> writes) {
+    return writes.size() == 1 ? writes.getFirst() : new Receipt(acceptedAt, true, 0, false, writes);
   }
 
   public Bytes.Writer writeTo(Bytes.Writer out) {

@@ -43,6 +43,12 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
    */
   boolean apply(long position, long acceptedAt, ShardWrite write);
 
+  /**
+   * Stores a further write of the entry that was applied last, before {@link #advance} has shown
+   * that. It is judged like an entry of its own. If it throws, the store must be reopened.
+   */
+  boolean applyAlso(long acceptedAt, ShardWrite write);
+
   /** For the writer, about the entry that it has just applied in vain. */
   EarlierAttempt earlierAttempt(ShardWrite write, long acceptedAt);
 

@@ -1,6 +1,5 @@
 package dev.furrow.server;
 
-import dev.furrow.server.admin.PeerMeters;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.backup.ArchiveSeeds;
 import dev.furrow.backup.FolderSeeds;
@@ -17,6 +16,7 @@ import dev.furrow.server.admin.DefinitionRoutes;
 import dev.furrow.server.admin.ErasureRoutes;
 import dev.furrow.server.admin.HealthRoutes;
 import dev.furrow.server.admin.Metrics;
+import dev.furrow.server.admin.PeerMeters;
 import dev.furrow.server.admin.SplitRoutes;
 import dev.furrow.server.admin.UpgradeRoutes;
 import dev.furrow.server.archive.ArchiveKeeper;

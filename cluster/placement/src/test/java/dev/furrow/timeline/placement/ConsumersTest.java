@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Collections.frequency;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.Demand;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

@@ -149,7 +149,9 @@ public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implemen
                             shard.shard(),
                             flushed,
                             proved,
-                            payload -> fits(ShardWrite.decode(payload), catalog)))));
+                            payload ->
+                                PackedEntry.writesOf(payload).stream()
+                                    .allMatch(write -> fits(ShardWrite.decode(write), catalog))))));
       }
     }
     return copies;

@@ -52,7 +52,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +111,9 @@ public final class ShardHost implements Shards, AutoCloseable {
   private final Replicas replicas;
   private final WriteRouter router;
   private final Detours detours;
+  private final WriteBundles bundles;
+  private final BundleReplies replies;
+  private final EntryPacker packer;
   private final ReadWaiters readers;
   private final Map<Integer, StoreFolder> folders = new ConcurrentHashMap<>();
   private final ShardBudget queuedStreamed;
@@ -150,6 +152,8 @@ public final class ShardHost implements Shards, AutoCloseable {
     auditor = new Auditor(peers, folders, lender, options.auditInterval());
     router = new WriteRouter(peers, this::attempt, turns);
     detours = new Detours(peers);
+    bundles = new WriteBundles(node, detours);
+    replies = new BundleReplies(peers);
     readers = new ReadWaiters(peers, this::local);
     jobs = new BlockingJobs(turns, readers::check);
     Path walFolder = DataPlace.LOG.in(dataFolder);
@@ -157,6 +161,7 @@ public final class ShardHost implements Shards, AutoCloseable {
         new WriteAheadLog(
             walFolder, options.retainedLogBytes(), options.tick(), options.disk(), this::onSync);
     replicas = new Replicas(new RealEnvironment(processId), shardsOnDisk());
+    packer = new EntryPacker(replicas::write);
     wal.start(replicas);
     IntSupplier shardCount = () -> peers.catalog().placements().size();
     queuedStreamed = new ShardBudget(options.queuedBytes(), shardCount);
@@ -183,6 +188,12 @@ public final class ShardHost implements Shards, AutoCloseable {
     for (WriteKind kind : WriteKind.values()) {
       peers.answer(kind.messageType(), request -> onForwardedWrite(kind, request));
     }
+    peers.answer(
+        MessageType.EARLY_RECEIPTS,
+        request -> {
+          bundles.onAnswers(request);
+          return CompletableFuture.completedFuture(ShardPeers.body(0));
+        });
     detours.listen();
     lender.listen();
     auditor.listen();
@@ -369,29 +380,62 @@ public final class ShardHost implements Shards, AutoCloseable {
     if (epoch.primary().equals(peers.self())) {
       return writeAsPrimary(shard, epoch.epoch(), kind, payload);
     }
-    Bytes.Writer request =
-        ShardPeers.body(payload.length).varint(shard).varint(epoch.epoch()).sized(payload);
+    WriteBundles.Piece piece = new WriteBundles.Piece(shard, epoch.epoch(), payload);
+    if (kind == WriteKind.STREAMED && peers.packsWrites()) {
+      return bundles.add(epoch.primary(), piece);
+    }
+    Bytes.Writer request = ShardPeers.body(payload.length);
+    piece.writeTo(request);
     return detours.write(epoch.primary(), kind, request).thenApply(Receipt::readFrom);
   }
 
   private CompletableFuture<Bytes.Writer> onForwardedWrite(WriteKind kind, Bytes.Reader request) {
-    return writeAsPrimary(request.count(), request.count(), kind, request.sized())
-        .thenApply(receipt -> receipt.writeTo(ShardPeers.body(0)));
+    int shard = request.count();
+    return shard == WriteBundles.SEVERAL_SHARDS
+        ? onBundle(request.string(), request.int64(), request)
+        : writeAsPrimary(shard, request.count(), kind, request.sized())
+            .thenApply(receipt -> receipt.writeTo(ShardPeers.body(0)));
+  }
+
+  private CompletableFuture<Bytes.Writer> onBundle(String writer, long id, Bytes.Reader request) {
+    List<WriteBundles.Piece> pieces = new ArrayList<>();
+    List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    do {
+      pieces.add(WriteBundles.Piece.readFrom(request));
+      receipts.add(new CompletableFuture<>());
+    } while (request.remaining() > 0);
+    return inTurn(
+        turns,
+        reply -> {
+          replies.follow(writer, id, receipts, reply);
+          for (int i = 0; i < pieces.size(); i++) {
+            WriteBundles.Piece piece = pieces.get(i);
+            appendStreamed(piece.shard(), piece.sentInEpoch(), piece.payload(), receipts.get(i));
+          }
+        });
+  }
+
+  private void appendStreamed(
+      int shard, int sentInEpoch, byte[] payload, CompletableFuture<Receipt> writer) {
+    if (peers.packsWrites()) {
+      packer.add(shard, sentInEpoch, payload, writer);
+    } else {
+      replicas.write(shard, sentInEpoch, payload, writer);
+    }
   }
 
   private CompletableFuture<Receipt> writeAsPrimary(
       int shard, int sentInEpoch, WriteKind kind, byte[] payload) {
-    Supplier<CompletableFuture<Receipt>> append =
-        () -> inTurn(turns, writer -> replicas.write(shard, sentInEpoch, payload, writer));
     if (kind == WriteKind.STREAMED) {
-      return append.get();
+      return inTurn(turns, writer -> appendStreamed(shard, sentInEpoch, payload, writer));
     }
     if (storage.isOverBudget()) {
       return refuse(ErrorCode.OVERLOADED, peers.self() + " is still flushing earlier writes");
     }
     int weight = WriteRouter.weightOf(payload);
     return stagedAsPrimary.tryTake(weight)
-        ? append.get().whenComplete((_, _) -> stagedAsPrimary.giveBack(weight))
+        ? this.<Receipt>inTurn(turns, writer -> replicas.write(shard, sentInEpoch, payload, writer))
+            .whenComplete((_, _) -> stagedAsPrimary.giveBack(weight))
         : refuseForWaiting(shard);
   }
 
@@ -450,7 +494,13 @@ public final class ShardHost implements Shards, AutoCloseable {
 
   private void endTurn() {
     jobs.flush();
-    outbox.flush(isJustBeforeDispatch(System.nanoTime()));
+    bundles.flush();
+    boolean awaitsDispatch = isJustBeforeDispatch(System.nanoTime());
+    if (!awaitsDispatch) {
+      packer.flush();
+    }
+    outbox.flush(awaitsDispatch);
+    replies.sendOverdue();
     answers.flush();
     if (reportIsDue) {
       reportIsDue = false;

@@ -6,6 +6,7 @@ import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.net.Transport;
@@ -54,6 +55,11 @@ final class ShardPeers {
 
   long time() {
     return time;
+  }
+
+  /** Whether streamed writes share messages and log entries. */
+  boolean packsWrites() {
+    return catalog.created() && catalog.cluster().level().isAtLeast(Level.V0_6);
   }
 
   boolean hasSplit(int shard) {

@@ -27,11 +27,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -246,27 +248,44 @@ final class StoreFolder implements CopyStore {
   }
 
   private Receipt apply(Generation generation, long position, long acceptedAt, byte[] payload) {
-    ShardWrite write = ShardWrite.decode(payload);
+    List<ShardWrite> writes =
+        PackedEntry.writesOf(payload).stream().map(ShardWrite::decode).toList();
+    List<Receipt> receipts = new ArrayList<>(writes.size());
+    ShardStore store = generation.store;
     try {
-      // The cut's time is the same on every copy, so they all decide alike, however late they do.
-      boolean inTime = acceptedAt <= write.deadline() && !lacksAWholeField(write, acceptedAt);
-      ShardStore store = generation.store;
-      long hiddenBefore = store.hiddenRows(write.tableId());
-      boolean stored = store.apply(position, acceptedAt, inTime ? write : write.emptied());
-      if (stored && inTime) {
-        return new Receipt(
-            acceptedAt, true, (int) (store.hiddenRows(write.tableId()) - hiddenBefore));
+      for (ShardWrite write : writes) {
+        Predicate<ShardWrite> apply =
+            receipts.isEmpty()
+                ? one -> store.apply(position, acceptedAt, one)
+                : one -> store.applyAlso(acceptedAt, one);
+        receipts.add(judge(store, write, acceptedAt, apply));
       }
-      return switch (store.earlierAttempt(write, acceptedAt)) {
-        case EarlierAttempt.Stored(long at, int hiddenRows) -> new Receipt(at, true, hiddenRows);
-        case EarlierAttempt.Forgotten _ -> new Receipt(acceptedAt, false, 0, true);
-        case EarlierAttempt.None _ -> new Receipt(acceptedAt, false);
-      };
+      return Receipt.ofEntry(acceptedAt, receipts);
     } catch (RuntimeException | Error e) {
-      // Only a refusal promises that nothing was stored. Otherwise go back to the last flush.
-      generation.mustReopen = !(e instanceof FurrowException refusal && refusal.code().retryable());
+      // Only a refusal of the first promises that nothing was stored. Otherwise go back to the last
+      // flush.
+      generation.mustReopen =
+          !(receipts.isEmpty()
+              && e instanceof FurrowException refusal
+              && refusal.code().retryable());
       throw e;
     }
+  }
+
+  private Receipt judge(
+      ShardStore store, ShardWrite write, long acceptedAt, Predicate<ShardWrite> apply) {
+    // The cut's time is the same on every copy, so they all decide alike, however late they do.
+    boolean inTime = acceptedAt <= write.deadline() && !lacksAWholeField(write, acceptedAt);
+    long hiddenBefore = store.hiddenRows(write.tableId());
+    if (apply.test(inTime ? write : write.emptied()) && inTime) {
+      return new Receipt(
+          acceptedAt, true, (int) (store.hiddenRows(write.tableId()) - hiddenBefore));
+    }
+    return switch (store.earlierAttempt(write, acceptedAt)) {
+      case EarlierAttempt.Stored(long at, int hiddenRows) -> new Receipt(at, true, hiddenRows);
+      case EarlierAttempt.Forgotten _ -> new Receipt(acceptedAt, false, 0, true);
+      case EarlierAttempt.None _ -> new Receipt(acceptedAt, false);
+    };
   }
 
   /**

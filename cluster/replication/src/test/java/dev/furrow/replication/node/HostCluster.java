@@ -130,6 +130,10 @@ final class HostCluster implements AutoCloseable {
         .call(addresses.get(to), type, body.toArray(), Duration.ofSeconds(30));
   }
 
+  long received(String name, MessageType.Lane lane) {
+    return running.get(name).transport().received(lane);
+  }
+
   FaultyDisk disk(String name) {
     return disks.get(name);
   }

@@ -165,6 +165,18 @@ public final class FolderStore implements ShardStore {
     health.check();
     applier.checkOrder(position, acceptedAt);
     storage.budget().awaitRoom(health);
+    return store(position, acceptedAt, write);
+  }
+
+  @Override
+  public boolean applyAlso(long acceptedAt, ShardWrite write) {
+    health.check();
+    // No reader and no save has reached the entry while another could still follow it.
+    applier.checkOrder(position() + 1, acceptedAt);
+    return store(position(), acceptedAt, write);
+  }
+
+  private boolean store(long position, long acceptedAt, ShardWrite write) {
     boolean stored;
     try {
       stored = applier.apply(position, acceptedAt, write);

@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import dev.furrow.net.Transport;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -10,16 +9,14 @@ import dev.furrow.core.rows.LaneMark;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.net.Transport;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Shards;
 import dev.furrow.replication.SupersededException;
 import dev.furrow.server.ingest.RegistryContact;
 import dev.furrow.server.kafka.client.Position;
 import dev.furrow.server.kafka.client.Topic;
-import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
-import dev.furrow.store.LanePosition;
-import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +25,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Starts a {@link ShardFeed} from the offsets that its shard holds. */
 public final class FeedOpener {
@@ -127,7 +123,9 @@ public final class FeedOpener {
         map.ids().stream()
             .map(
                 shard ->
-                    lookup.find(shard, time, tableId, topic).thenAccept(its -> stored.put(shard, its)))
+                    lookup
+                        .find(shard, time, tableId, topic)
+                        .thenAccept(its -> stored.put(shard, its)))
             .toList());
     List<CompletableFuture<Receipt>> writes = new ArrayList<>();
     Widening.marks(topic, map, stored)

@@ -1,14 +1,15 @@
 package dev.furrow.server.kafka.reader;
 
-import java.util.Set;
-import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.Demand;
+import dev.furrow.catalog.shards.Partitions;
 import java.time.Duration;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
- * Measures how hard a reader's thread works at reading, and says when the registry should hear of it. Its writing does not count, since every further reader would add as much again.
+ * Measures how hard a reader's thread works at reading, and says when the registry should hear of
+ * it. Its writing does not count, since every further reader would add as much again.
  */
 final class LoadMeter {
   private static final long SHORT_NANOS = Duration.ofSeconds(1).toNanos();

@@ -13,7 +13,8 @@ import java.util.List;
  *       other than the homes. Those others may therefore skip to that offset.
  *   <li>No offset of {@link #HOMES} or {@link #CLEARING} passes a record outside its range. That
  *       ends the registry's trust in the ranges, and every reader then writes to {@link #ALL}.
- *   <li>{@link #HOMES} carries on only from cleared lanes and from unread ones. Otherwise it gives way to {@link #CLEARING}.
+ *   <li>{@link #HOMES} carries on only from cleared lanes and from unread ones. Otherwise it gives
+ *       way to {@link #CLEARING}.
  *   <li>A cleared lane's watermark holds for the other shards too. {@link Floors} tells them.
  *   <li>The other two begin with a {@link Widening}, since their writes overwrite the clearance.
  * </ul>

@@ -1,7 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.core.FurrowException;
@@ -18,6 +16,8 @@ import dev.furrow.server.kafka.client.ReaderRoom;
 import dev.furrow.server.scheduling.Backlog;
 import dev.furrow.server.scheduling.Governor;
 import dev.furrow.timeline.Timeline;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

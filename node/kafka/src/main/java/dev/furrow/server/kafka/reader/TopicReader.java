@@ -24,8 +24,6 @@ import dev.furrow.server.kafka.rejects.Quarantine;
 import dev.furrow.server.scheduling.CrashGuard;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;

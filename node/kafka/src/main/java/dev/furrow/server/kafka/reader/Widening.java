@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import java.util.Objects;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.rows.LaneMark;
 import dev.furrow.server.kafka.client.Topic;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -24,7 +24,7 @@ final class Widening {
     for (int lane : topic.own()) {
       StoredLane cleared =
           byShard.values().stream()
-.map(lanes -> lanes.get(lane))
+              .map(lanes -> lanes.get(lane))
               .filter(stored -> Topic.clearedAmong(stored.lineage()) > 0)
               .max(
                   Comparator.comparing((StoredLane stored) -> topic.isNamedBy(stored.lineage()))
@@ -38,7 +38,7 @@ final class Widening {
       List<Integer> homes = map.overlapping(ShardMap.of(Topic.clearedAmong(lineage)).rangeOf(lane));
       byShard.forEach(
           (shard, lanes) -> {
-StoredLane stored = Objects.requireNonNull(lanes.get(lane));
+            StoredLane stored = Objects.requireNonNull(lanes.get(lane));
             if (!homes.contains(shard) && isBehind(stored, cleared)) {
               long from = stored.offset();
               long to = cleared.offset();
@@ -46,12 +46,7 @@ StoredLane stored = Objects.requireNonNull(lanes.get(lane));
                   .computeIfAbsent(shard, _ -> new ArrayList<>())
                   .add(
                       new LaneMark(
-                              lane,
-                              topic.partitionCount(),
-                              from,
-                              to,
-                              cleared.watermark(),
-                              lineage)
+                              lane, topic.partitionCount(), from, to, cleared.watermark(), lineage)
                           .withPrint(cleared.print()));
             }
           });
@@ -67,7 +62,6 @@ StoredLane stored = Objects.requireNonNull(lanes.get(lane));
     return stored.offset() == LaneMark.NO_OFFSET
         || (Topic.areOfOneTopic(own, other)
             && Topic.epochOf(own) <= Topic.epochOf(other)
-            && (ahead > 0
-                || (ahead == 0 && stored.watermark() < cleared.watermark())));
+            && (ahead > 0 || (ahead == 0 && stored.watermark() < cleared.watermark())));
   }
 }

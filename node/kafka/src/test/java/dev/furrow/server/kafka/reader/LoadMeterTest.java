@@ -2,10 +2,10 @@ package dev.furrow.server.kafka.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.catalog.shards.Demand;
+import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.core.Times;
-import dev.furrow.catalog.shards.Partitions;
-import dev.furrow.catalog.shards.Demand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +34,18 @@ class LoadMeterTest {
   }
 
   private List<Integer> reports(int seconds, int percent, boolean behind, Demand known) {
-    Partitions topic = new Partitions(16, 2, Map.of(0, "a", 1, "b"), Map.of(), Map.of(), known, Times.NEVER, UsualFields.UNKNOWN, Map.of(), null);
+    Partitions topic =
+        new Partitions(
+            16,
+            2,
+            Map.of(0, "a", 1, "b"),
+            Map.of(),
+            Map.of(),
+            known,
+            Times.NEVER,
+            UsualFields.UNKNOWN,
+            Map.of(),
+            null);
     List<Integer> reports = new ArrayList<>();
     for (int round = 0; round < 50 * seconds; round++) {
       nanos += ROUND_NANOS;

@@ -19,7 +19,8 @@ class WideningTest {
   }
 
   private static Map<Integer, List<LaneMark>> marks(Topic topic, int shard, StoredLane lane) {
-    return Widening.marks(topic, ShardMap.of(4), Map.of(0, Map.of(0, CLEARED), shard, Map.of(0, lane)));
+    return Widening.marks(
+        topic, ShardMap.of(4), Map.of(0, Map.of(0, CLEARED), shard, Map.of(0, lane)));
   }
 
   @Test
