@@ -17,11 +17,20 @@ class StaffingTest {
     return working;
   }
 
+  /** The same for a load that takes so much more time on several loops than on one. */
+  private int reviewsOnOneLoop(int reviews, double load, double surcharge) {
+    int onOne = 0;
+    for (int i = 0; i < reviews; i++) {
+      onOne += after(1, working == 1 ? load : load * surcharge) == 1 ? 1 : 0;
+    }
+    return onOne;
+  }
+
   @Test
   void aSteadyLoadKeepsItsLoopsBetweenBusyAndPressed() {
-    assertThat(after(100, 1.2)).isEqualTo(3);
+    assertThat(after(100, 1.2)).isEqualTo(2);
     assertThat(after(100, 1.8)).isEqualTo(3);
-    assertThat(after(100, 2.4)).isEqualTo(4);
+    assertThat(after(100, 2.7)).isEqualTo(4);
     assertThat(after(100, 0)).isOne();
   }
 
@@ -34,10 +43,19 @@ class StaffingTest {
   @Test
   void aLoadThatOneLoopCarriedGoesBackToItAfterABurst() {
     after(100, 0);
-    assertThat(after(100, 0.5)).isOne();
-    assertThat(after(10, 0.9)).isEqualTo(2);
-    assertThat(after(100, 0.63)).isEqualTo(2);
-    assertThat(after(20, 0.57)).as("the first load, at what it costs on two loops").isOne();
+    assertThat(after(100, 0.75)).isOne();
+    assertThat(after(10, 1.5)).isEqualTo(2);
+
+    assertThat(reviewsOnOneLoop(100, 0.75, 1.35)).isGreaterThan(80);
+  }
+
+  @Test
+  void aLoadThatOneLoopCannotCarryIsTriedOnItEverMoreRarely() {
+    after(100, 0);
+
+    assertThat(reviewsOnOneLoop(6_000, 1, 1)).isBetween(2, 30);
+    assertThat(reviewsOnOneLoop(6_000, 1, 1)).isBetween(2, 6);
+    assertThat(after(20, 0.3)).as("a load that has fallen needs no trial").isOne();
   }
 
   @Test
