@@ -182,7 +182,7 @@ components:
                   entity_type: {type: string}
                   entity: {type: string}
                   via: {$ref: '#/components/schemas/FeatureRef'}
-                  ago: {$ref: '#/components/schemas/Duration'}
+                  ago: {type: string, examples: [90d, 1mo]}
               seen_count: {type: integer}
               seen: {type: array, items: {$ref: '#/components/schemas/RowVersion'}}
               later_count: {type: integer}

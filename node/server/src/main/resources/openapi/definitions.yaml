@@ -351,10 +351,11 @@ components:
             required: [name, agg]
             properties:
               name: {type: string}
-              agg: {enum: [count, sum, avg, min, max, first, last, variance, stddev, count_distinct, time_since_last, percentile, mode, approx_distinct, approx_percentile, nth_last]}
+              agg: {enum: [count, sum, avg, min, max, first, last, variance, stddev, count_distinct, time_since_last, percentile, mode, approx_distinct, approx_percentile, nth_last, slope]}
               of: {type: string}
               where: {type: string}
-              window: {$ref: '#/components/schemas/Duration'}
+              latest_per: {type: string}
+              window: {type: string, description: 'A duration, the month so far, or whole months before it.', examples: [30d, month, 3mo]}
               hop: {$ref: '#/components/schemas/Duration'}
               newest: {type: integer}
               p: {type: number}

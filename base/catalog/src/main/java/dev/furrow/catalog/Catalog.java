@@ -497,7 +497,7 @@ public final class Catalog {
 
   /** As it counted time then; see {@link Counting#of}. */
   public Feature featureAt(Feature feature, long asOf) {
-    return feature.aggregate() == null
+    return feature.aggregate() == null && feature.state().days() == null
         ? feature
         : feature.withCounting(
             Counting.of(feature, history(feature.view().tableId()), cluster(), asOf));

@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
  * {@code conduct@v1:late via cards@v1:owner_id ago 90d}.
  *
  * @param via the feature whose value is the key to read it for; null for the request's own key
- * @param ago how many microseconds before the event time to read it. It does not move {@code via}.
+ * @param ago how long before the event time to read it. It does not move {@code via}.
  */
-public record FeatureRef(ViewId view, String feature, @Nullable FeatureRef via, long ago) {
+public record FeatureRef(ViewId view, String feature, @Nullable FeatureRef via, Ago ago) {
   private static final String VIA = " via ";
   private static final String AGO = " ago ";
 
   public FeatureRef(ViewId view, String feature) {
-    this(view, feature, null, 0);
+    this(view, feature, null, Ago.NONE);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -27,7 +27,7 @@ public record FeatureRef(ViewId view, String feature, @Nullable FeatureRef via, 
     int via = linked.indexOf(VIA);
     return parsePlain(via < 0 ? linked : linked.substring(0, via))
         .through(via < 0 ? null : parsePlain(linked.substring(via + VIA.length())))
-        .earlier(ago < 0 ? 0 : Times.of(Durations.parse(text.substring(ago + AGO.length()))));
+        .earlier(ago < 0 ? Ago.NONE : Ago.parse(text.substring(ago + AGO.length())));
   }
 
   /** Reads only the name of a feature version. */
@@ -41,7 +41,7 @@ public record FeatureRef(ViewId view, String feature, @Nullable FeatureRef via, 
   }
 
   public boolean isPlain() {
-    return via == null && ago == 0;
+    return via == null && ago.isNone();
   }
 
   /** The feature version alone. */
@@ -58,8 +58,9 @@ public record FeatureRef(ViewId view, String feature, @Nullable FeatureRef via, 
     return new FeatureRef(view, feature, link, ago);
   }
 
-  public FeatureRef earlier(long micros) {
-    return micros == 0 ? this : new FeatureRef(view, feature, via, ago + micros);
+  /** What it reads for a request that is itself so far back. */
+  public FeatureRef earlier(Ago request) {
+    return request.isNone() ? this : new FeatureRef(view, feature, via, request.then(ago));
   }
 
   /**
@@ -70,16 +71,12 @@ public record FeatureRef(ViewId view, String feature, @Nullable FeatureRef via, 
     return outer.isPlain()
         ? this
         : new FeatureRef(
-            view, feature, via == null ? outer.via : via.earlier(outer.ago), ago + outer.ago);
+            view, feature, via == null ? outer.via : via.earlier(outer.ago), outer.ago.then(ago));
   }
 
   @JsonValue
   @Override
   public String toString() {
-    return view
-        + ":"
-        + feature
-        + (via == null ? "" : VIA + via)
-        + (ago == 0 ? "" : AGO + Durations.formatMicros(ago));
+    return view + ":" + feature + (via == null ? "" : VIA + via) + (ago.isNone() ? "" : AGO + ago);
   }
 }

@@ -3,6 +3,7 @@ package dev.furrow.core;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -75,8 +76,35 @@ public final class LocalDays {
     if (!areWhole(span)) {
       return time - span;
     }
-    long shown = shownAt(time) - span;
-    // Where a day's last hour is skipped, its times stay on that day.
+    return whenShownThatDay(shownAt(time) - span);
+  }
+
+  /**
+   * The same time of day some months earlier, on that month's last day if it is too short. Unlike
+   * the others, this result can move back: the 30th's evening and the 31st's morning may share a
+   * day.
+   */
+  public long minusMonths(long time, int months) {
+    long shown = shownAt(time);
+    return whenShownThatDay(
+        midnightOf(dateOf(shown).minusMonths(months)) + Math.floorMod(shown, Times.DAY));
+  }
+
+  /** The start of the month that holds a time, or of one so many months later. */
+  public long monthStart(long time, int monthsLater) {
+    return whenShown(midnightOf(dateOf(shownAt(time)).withDayOfMonth(1).plusMonths(monthsLater)));
+  }
+
+  private static LocalDate dateOf(long shown) {
+    return LocalDate.ofEpochDay(Math.floorDiv(shown, Times.DAY));
+  }
+
+  private static long midnightOf(LocalDate date) {
+    return date.toEpochDay() * Times.DAY;
+  }
+
+  /** Where a day's last hour is skipped, its times stay on that day. */
+  private long whenShownThatDay(long shown) {
     long nextMidnight = shown - Math.floorMod(shown, Times.DAY) + Times.DAY;
     return Math.min(whenShown(shown), whenShown(nextMidnight) - 1);
   }

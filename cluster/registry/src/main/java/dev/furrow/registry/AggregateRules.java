@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 
 /** Checks the aggregates of one apply against their sources. */
 final class AggregateRules {
-  private static final Set<Agg> ARITHMETIC = EnumSet.of(Agg.SUM, Agg.AVG, Agg.VARIANCE, Agg.STDDEV);
+  private static final Set<Agg> ARITHMETIC =
+      EnumSet.of(Agg.SUM, Agg.AVG, Agg.VARIANCE, Agg.STDDEV, Agg.SLOPE);
 
   private final ApplyPlan plan;
   private final Map<Integer, NameIndex> fieldIndexes = new HashMap<>();
@@ -40,11 +41,17 @@ final class AggregateRules {
           "without a window it covers all time, so source %s must declare its origin"
               .formatted(source.name()));
     }
-    if (aggregate.agg() == Agg.NTH_LAST && !plan.deliberation.since(Level.V0_6)) {
+    if (aggregate.novelty() instanceof String novelty && !plan.deliberation.since(Level.V0_6)) {
       plan.invalid(
-          ref, "nth_last can't be defined during an upgrade; run `furrow upgrade finish` first");
+          ref, novelty + " can't be defined during an upgrade; run `furrow upgrade finish` first");
     }
     NameIndex fields = fieldIndexes.computeIfAbsent(source.id(), _ -> NameIndex.ofFields(schema));
+    if (aggregate.latestPer() instanceof String name && fields.of(name) < 0) {
+      plan.invalid(
+          ref,
+          "`latest_per` needs a field, and source %s has none called %s"
+              .formatted(source.name(), name));
+    }
     if (aggregate.of() instanceof String of) {
       int field = fields.of(of);
       if (field < 0 && !mayBeExpression(of, schema)) {

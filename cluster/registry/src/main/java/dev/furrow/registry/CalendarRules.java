@@ -1,8 +1,10 @@
 package dev.furrow.registry;
 
 import dev.furrow.catalog.Change;
+import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Calendars;
+import dev.furrow.catalog.views.View;
 import dev.furrow.core.Level;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
@@ -12,7 +14,24 @@ import java.util.List;
 
 /** Keeps the {@link Calendars}. */
 final class CalendarRules {
+  static final String NO_MONTHS_YET =
+      "`ago` can't count months during an upgrade; run `furrow upgrade finish` first";
+
   private CalendarRules() {}
+
+  /**
+   * Until release 0.6.0 stored features kept no zone, since only an {@code ago} in months needs it.
+   */
+  static void giveStoredFeaturesZones(Deliberation deliberation) {
+    for (View view : deliberation.catalog.views()) {
+      if (view.definition() instanceof StoredView
+          && deliberation.catalog.table(view.tableId()).days() instanceof LocalDays days) {
+        deliberation.change(
+            new Change.PutView(
+                view.withStates(view.states().stream().map(one -> one.withDays(days)).toList())));
+      }
+    }
+  }
 
   /** Until release 0.5.0, all features counted days in UTC. */
   static void adoptZones(Deliberation deliberation) {
@@ -36,15 +55,14 @@ final class CalendarRules {
       put(
           deliberation,
           known.with(new Calendars.Edition(deliberation.time, report.release(), days)));
-      boolean amendsATable = false;
+
       // A later law may come before any node has reported the rules that a table began with.
       boolean amendsTable = false;
       for (Table table : deliberation.catalog.tables()) {
         if (table.days() instanceof LocalDays own && own.zone().equals(days.zone())) {
           amendsTable |=
               table.schema().timeRules().calendar() instanceof LocalDays kept && !kept.equals(days);
-          amendsATable |=
-              table.schema().timeRules().calendar() instanceof LocalDays kept && !kept.equals(days);
+
           deliberation.change(new Change.PutTable(withCalendar(table, days)));
         }
       }
@@ -54,12 +72,6 @@ final class CalendarRules {
       } else if (amendsTable) {
         String detail = "from the rules of its definitions to " + report.release();
         deliberation.audit("amend_time_zone", days.zone(), detail, null);
-      } else if (amendsATable) {
-        deliberation.audit(
-            "amend_time_zone",
-            days.zone(),
-            "from the rules of its first table to " + report.release(),
-            null);
       }
     }
     return deliberation.done();

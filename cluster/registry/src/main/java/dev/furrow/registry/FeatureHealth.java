@@ -108,9 +108,7 @@ final class FeatureHealth {
               + " is not complete: no load or stream has fed "
               + (coverage.ranges().isEmpty()
                   ? "it"
-                  : feature.ago() == 0
-                      ? "it up to now"
-                      : "it for " + Durations.formatMicros(feature.ago()) + " ago")
+                  : feature.ago().isNone() ? "it up to now" : "it for " + feature.ago() + " ago")
               + " (load or import its rows)";
     }
     List<TimeRange> gaps = coverage.gaps(window(feature));

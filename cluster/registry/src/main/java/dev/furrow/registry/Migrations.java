@@ -26,6 +26,7 @@ final class Migrations {
           new Step(Level.V0_5, CalendarRules::adoptZones),
           new Step(Level.V0_6, MisreadRows::mark),
           new Step(Level.V0_6, KeyFieldRules::migrate),
+          new Step(Level.V0_6, CalendarRules::giveStoredFeaturesZones),
           new Step(Level.V0_6, FlattenedRules::markExisting));
 
   private Migrations() {}

@@ -105,6 +105,10 @@ final class ModelRules {
         && View.areOfSeveralTypes(spec.refs().stream().map(ref -> catalog.feature(ref).view()))) {
       return List.of("a manifest's features describe one entity type");
     }
+    if (!deliberation.since(Level.V0_6)
+        && spec.refs().stream().anyMatch(ref -> ref.ago().hasMonths())) {
+      return List.of(CalendarRules.NO_MONTHS_YET);
+    }
     String subject = spec.subject();
     return subject == null
             || catalog.tables().stream()

@@ -33,7 +33,9 @@ final class PinsInUse {
     }
     Map<FeatureRef, Pin> pins = new LinkedHashMap<>();
     named.entrySet().stream()
-        .sorted(Map.Entry.comparingByKey(Comparator.comparingLong(FeatureRef::ago).reversed()))
+        .sorted(
+            Map.Entry.comparingByKey(
+                Comparator.comparingLong((FeatureRef ref) -> ref.ago().longest()).reversed()))
         .forEach(entry -> add(catalog, entry.getKey(), entry.getValue(), pins));
     return List.copyOf(pins.values());
   }
@@ -46,7 +48,8 @@ final class PinsInUse {
         waiting.add(link);
       }
       Feature own = catalog.feature(ref);
-      if (!(pins.get(own.ref()) instanceof Pin known) || known.feature().ago() < ref.ago()) {
+      if (!(pins.get(own.ref()) instanceof Pin known)
+          || known.feature().ago().longest() < ref.ago().longest()) {
         pins.put(own.ref(), new Pin(version, own.withAgo(ref.ago())));
         own.state().uses().forEach(used -> waiting.add(used.within(ref)));
       }

@@ -4,13 +4,14 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.Purge;
-import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.Retention;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
+import dev.furrow.catalog.views.Window;
+import dev.furrow.core.Ago;
 import dev.furrow.core.Durations;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
@@ -156,7 +157,7 @@ final class RetentionRules {
     for (Pin pin : pins.getOrDefault(tableId, List.of())) {
       Feature feature = pin.feature();
       long readAt = feature.end(feature.readAt(time), endIfReverted);
-      horizon = Math.min(horizon, firstNeeded(feature.withAgo(0), extent, readAt));
+      horizon = Math.min(horizon, firstNeeded(feature.withAgo(Ago.NONE), extent, readAt));
     }
     return Math.max(horizon, catalog.horizon(tableId));
   }
@@ -213,12 +214,12 @@ final class RetentionRules {
 
   /** What a feature needs, if a period is too short for it. */
   private static @Nullable String shortfall(Feature feature, Duration period) {
-    long span = feature.ago();
-    if (feature.aggregate() instanceof Aggregate aggregate) {
-      if (!(aggregate.window() instanceof Duration window)) {
+    long span = feature.ago().longest();
+    if (feature.window() instanceof Window window) {
+      if (window.reach() == Times.NEVER) {
         return feature.asPinned() + " has no window, and so needs `retention: forever`";
       }
-      span += Times.of(window) + (aggregate.hop() instanceof Duration hop ? Times.of(hop) : 0);
+      span += window.furthestBack();
     }
     return span > Times.of(period)
         ? "%s needs at least `retention: %s`"

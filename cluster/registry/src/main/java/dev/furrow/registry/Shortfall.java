@@ -1,11 +1,11 @@
 package dev.furrow.registry;
 
 import dev.furrow.catalog.Catalog;
-import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.tables.Coverage;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
@@ -80,8 +80,9 @@ public record Shortfall(Status status, String reason, @Micros long wholeFrom) {
   }
 
   private static long windowFilledAt(Catalog catalog, Feature feature, long time) {
-    Aggregate aggregate = feature.aggregate();
-    if (aggregate == null || aggregate.window() == null || feature.state().publishedAt() > time) {
+    if (!(feature.window() instanceof Window window)
+        || window.reach() == Times.NEVER
+        || feature.state().publishedAt() > time) {
       return Times.NEVER;
     }
     Coverage coverage =
@@ -89,9 +90,6 @@ public record Shortfall(Status status, String reason, @Micros long wholeFrom) {
     if (coverage.end() != Times.NEVER) {
       return Times.NEVER;
     }
-    long hop = aggregate.hop() == null ? 1 : Times.of(aggregate.hop());
-    return Math.ceilDiv(coverage.ranges().getLast().from(), hop) * hop
-        + Times.of(aggregate.window())
-        + feature.ago();
+    return window.firstWithin(coverage.ranges().getLast().from()) + feature.ago().longest();
   }
 }

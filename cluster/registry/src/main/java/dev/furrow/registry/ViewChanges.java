@@ -191,7 +191,13 @@ final class ViewChanges {
         table.schema().entityColumn(),
         before,
         index ->
-            new FeatureState(deliberation.time, deliberation.time, index, List.of(), null, null));
+            new FeatureState(
+                deliberation.time,
+                deliberation.time,
+                index,
+                List.of(),
+                deliberation.since(Level.V0_6) ? table.days() : null,
+                null));
   }
 
   private View derived(DerivedView declared, @Nullable View before) {
@@ -215,6 +221,10 @@ final class ViewChanges {
     List<DerivedView.Derivation> features =
         merge(id, old.features(), declared.features(), DerivedView.Derivation::name);
 
+    if (!deliberation.since(Level.V0_6)
+        && uses.values().stream().anyMatch(ref -> ref.ago().hasMonths())) {
+      plan.invalid(id, CalendarRules.NO_MONTHS_YET);
+    }
     if (!deliberation.since(Level.V0_4)
         && View.areOfSeveralTypes(uses.values().stream().map(ref -> feature(ref).view()))) {
       plan.invalid(id, "it uses features of several entity types");

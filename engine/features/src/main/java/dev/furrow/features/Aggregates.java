@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import dev.furrow.catalog.definitions.WindowLength;
 import dev.furrow.catalog.tables.Retention;
 import dev.furrow.core.Times;
 import dev.furrow.features.fold.Checkpoint;
@@ -148,7 +149,9 @@ final class Aggregates {
                 .history(scan.tableId())
                 .simulated(asOf, sight.importsBy())
                 .lastSimulated(asOf);
-    long present = Math.min(end + 1, Math.min(read.time(), loadedTo));
+    long known = Math.min(read.time(), loadedTo);
+    boolean isOfPastMonths = scan.windows().getFirst().kind() == WindowLength.Kind.WHOLE_MONTHS;
+    long present = isOfPastMonths ? known : Math.min(end + 1, known);
     return new Stretch(scan, scan.fold().start(end), end, Math.min(end, arrived), present, mode);
   }
 

@@ -1,6 +1,7 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.views.Feature;
+import dev.furrow.core.Ago;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
@@ -14,8 +15,8 @@ import java.util.stream.Stream;
  *
  * @param definedAt when the first of those was
  */
-record EarlierTime(Expr time, long ago, LocalDays days, long definedAt) implements Expr {
-  static EarlierTime of(int placeOfTime, long ago, List<Feature> aggregates) {
+record EarlierTime(Expr time, Ago ago, LocalDays days, long definedAt) implements Expr {
+  static EarlierTime of(int placeOfTime, Ago ago, List<Feature> aggregates) {
     List<LocalDays> zones =
         aggregates.stream()
             .flatMap(one -> Stream.ofNullable(one.counting().days()))
@@ -38,6 +39,6 @@ record EarlierTime(Expr time, long ago, LocalDays days, long definedAt) implemen
 
   @Override
   public long bits(ExpressionFrame frame) {
-    return days.minus(time.bits(frame), ago);
+    return ago.before(time.bits(frame), days);
   }
 }

@@ -71,7 +71,7 @@ public final class Expressions {
             source ->
                 problems.add(
                     ("source %s would have over %d aggregates that are percentiles, modes, approximate or nth_last,"
-                            + " or have `newest` or an expression in `of`; each takes memory in every"
+                            + " or have `newest`, `latest_per` or an expression in `of`; each takes memory in every"
                             + " summary, so stop a view that is no longer used")
                         .formatted(source, MAX_LARGE)));
     if (!problems.isEmpty()) {
@@ -105,7 +105,10 @@ public final class Expressions {
             aggregated.features().stream()
                 .filter(
                     one ->
-                        LARGE.contains(one.agg()) || one.newest() != null || one.computes(schema))
+                        LARGE.contains(one.agg())
+                            || one.newest() != null
+                            || one.latestPer() != null
+                            || one.computes(schema))
                 .count();
       }
     }

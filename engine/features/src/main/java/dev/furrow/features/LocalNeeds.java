@@ -125,7 +125,8 @@ public final class LocalNeeds {
   }
 
   private LocalNeed ofView(Table view, long now) {
-    long readAt = now - featuresOf(view).stream().mapToLong(Feature::ago).max().orElse(0);
+    long readAt =
+        now - featuresOf(view).stream().mapToLong(one -> one.ago().longest()).max().orElse(0);
     long from = readAt;
     long seenAt = beforeNewestLoad(view, now);
     LoadState load = newestLoad(view, readAt, seenAt);

@@ -3,6 +3,7 @@ package dev.furrow.features;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.FeatureDays;
+import dev.furrow.core.Ago;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
@@ -21,7 +22,7 @@ final class PartsBuilder {
 
   /** Its days are those of the definition, so that every node and edition has the same parts. */
   private record Role(
-      List<String> keyColumns, PlanPart.@Nullable Link link, long ago, LocalDays days) {}
+      List<String> keyColumns, PlanPart.@Nullable Link link, Ago ago, LocalDays days) {}
 
   private record Draft(int number, List<FeatureRef> refs, List<Integer> places) {}
 
@@ -79,10 +80,8 @@ final class PartsBuilder {
         PlanPart.specOf(detail, draft.refs()));
   }
 
-  private FeatureDays daysOf(FeatureRef ref, long ago) {
+  private FeatureDays daysOf(FeatureRef ref, Ago ago) {
     Feature feature = catalog.feature(ref);
-    return LocalDays.areWhole(ago) && feature.aggregate() != null
-        ? feature.days()
-        : FeatureDays.UTC;
+    return feature.goesByZone(ago) ? feature.days() : FeatureDays.UTC;
   }
 }

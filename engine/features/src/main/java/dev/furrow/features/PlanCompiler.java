@@ -13,6 +13,7 @@ import dev.furrow.catalog.views.Counting;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.FeatureDays;
 import dev.furrow.catalog.views.Window;
+import dev.furrow.core.Ago;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.Field;
@@ -49,7 +50,7 @@ final class PlanCompiler {
   }
 
   /** It has nothing of the instant, so that all editions have the same places. */
-  private record EarlierKey(long ago, Set<FeatureDays> days) {}
+  private record EarlierKey(Ago ago, Set<FeatureDays> days) {}
 
   /**
    * What a plan is compiled from.
@@ -267,7 +268,7 @@ final class PlanCompiler {
 
   private int placeOfTime(Feature derived) {
     int time = placeOfTime();
-    if (derived.ago() == 0) {
+    if (derived.ago().isNone()) {
       return time;
     }
     Map<FeatureDays, Feature> used = aggregatesBehind(derived);

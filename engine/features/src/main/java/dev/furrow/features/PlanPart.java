@@ -2,6 +2,7 @@ package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.views.FeatureDays;
+import dev.furrow.core.Ago;
 import dev.furrow.core.FeatureRef;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyColumns the entity types whose keys make up its own
  * @param link where its key comes from, if not from the request
- * @param ago in microseconds
  * @param calendars the different ones in which that counts
  * @param calendarOf for each feature, the index of its own among those
  * @param refs all plain
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record PlanPart(
     List<String> keyColumns,
     @Nullable Link link,
-    long ago,
+    Ago ago,
     List<FeatureDays> calendars,
     List<Integer> calendarOf,
     List<FeatureRef> refs,
@@ -41,7 +41,7 @@ public record PlanPart(
   public long readAt(int calendar, Catalog catalog, long time, long asOf, long snapshot) {
     FeatureDays days = calendars.get(calendar);
     long countedAt = asOf < days.definedAt() ? snapshot : asOf;
-    return ago == 0 ? time : days.minus(time, ago, catalog.cluster().calendars(), countedAt);
+    return ago.isNone() ? time : days.minus(time, ago, catalog.cluster().calendars(), countedAt);
   }
 
   static String specOf(PlanCompiler.Detail detail, List<FeatureRef> refs) {

@@ -1,6 +1,7 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.definitions.WindowLength;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
@@ -65,7 +66,7 @@ public final class Summaries {
   /** Takes the source of the node's newest catalog. */
   public Summaries(Supplier<Catalog> catalog) {
     this.catalog = catalog;
-    wanted = new WantedViews<>(catalog, Summaries::wantedOf);
+    wanted = new WantedViews<>(catalog, Summaries::endsAtThePresent, Summaries::wantedOf);
   }
 
   /**
@@ -212,12 +213,23 @@ public final class Summaries {
     }
   }
 
-  private static List<TimeRange> stretches(long asOf, long until) {
+  /** A summary has all the rows up to the time that is read, and whole months end before that. */
+  private static boolean endsAtThePresent(WantedViews.Wanted feature) {
+    return feature.window().kind() != WindowLength.Kind.WHOLE_MONTHS;
+  }
+
+  private List<TimeRange> stretches(long asOf, long until) {
     List<TimeRange> serves = new ArrayList<>();
     for (long from = asOf; from < until; from = serves.getLast().to()) {
       // Across midnight, a window that hops by a day would put that whole day in the edge.
       long midnight = from - Math.floorMod(from, Times.DAY) + Times.DAY;
-      serves.add(new TimeRange(from, Math.min(Math.min(from + STRETCH, midnight), until)));
+      long to = Math.min(Math.min(from + STRETCH, midnight), until);
+      for (Wanted ofTable : wanted.plans().values()) {
+        for (Division.Member member : ofTable.members()) {
+          to = Math.min(to, member.window().nextLeap(from));
+        }
+      }
+      serves.add(new TimeRange(from, to));
     }
     return serves;
   }

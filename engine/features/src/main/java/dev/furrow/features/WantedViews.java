@@ -15,12 +15,14 @@ import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.features.aggregate.Aggregation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,11 +43,16 @@ final class WantedViews<P> {
 
   private final Supplier<Catalog> catalogs;
   private final BiFunction<List<Wanted>, Table, P> planner;
+  private final Predicate<Wanted> isPlanned;
   private Catalog catalog = Catalog.EMPTY;
   private Map<Integer, Planned<P>> planned = Map.of();
   private Map<Integer, P> plans = Map.of();
 
-  WantedViews(Supplier<Catalog> catalogs, BiFunction<List<Wanted>, Table, P> planner) {
+  WantedViews(
+      Supplier<Catalog> catalogs,
+      Predicate<Wanted> isPlanned,
+      BiFunction<List<Wanted>, Table, P> planner) {
+    this.isPlanned = isPlanned;
     this.catalogs = catalogs;
     this.planner = planner;
   }
@@ -75,18 +82,22 @@ final class WantedViews<P> {
     return plans;
   }
 
-  private static Map<Integer, List<Wanted>> featuresByTable(Catalog catalog) {
+  private Map<Integer, List<Wanted>> featuresByTable(Catalog catalog) {
     List<View> all =
         catalog.views().stream()
             .filter(view -> view.definition() instanceof AggregatedView)
             .toList();
     Set<ViewId> pinned = all.stream().allMatch(View::computing) ? Set.of() : pinned(catalog);
-    return all.stream()
-        .filter(view -> view.computing() || pinned.contains(view.id()))
-        .collect(
-            Collectors.groupingBy(
-                View::tableId,
-                Collectors.flatMapping(view -> featuresOf(view, catalog), Collectors.toList())));
+    Map<Integer, List<Wanted>> byTable = new HashMap<>();
+    for (View view : all) {
+      if (view.computing() || pinned.contains(view.id())) {
+        featuresOf(view, catalog)
+            .filter(isPlanned)
+            .forEach(
+                one -> byTable.computeIfAbsent(view.tableId(), _ -> new ArrayList<>()).add(one));
+      }
+    }
+    return byTable;
   }
 
   private static Stream<Wanted> featuresOf(View view, Catalog catalog) {

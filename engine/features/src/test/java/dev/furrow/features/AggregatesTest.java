@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ranks, modes, sketches, the newest events and computed values, case by case. */
 class AggregatesTest {
@@ -98,6 +100,72 @@ class AggregatesTest {
     stream(4, START, "'days': null");
 
     assertThat(read(plan)).containsExactly("3", "2", "missing");
+  }
+
+  @Test
+  void aSummaryServesTheLatestOfFewLoansAndTheMonthSoFar() {
+    shard.define(
+        VIEW.formatted(9, "source: events, features: {so_far: {agg: count, window: month}}"));
+    Plan plan = define("sum, of: days, latest_per: type, where: online", "slope, of: days");
+    streamLoans(0, 3000, 9);
+    shard.summarise();
+    stream(3000, START + 1, "'type': 'loan0', 'days': 1000, 'online': false");
+
+    assertThat(read(plan).getFirst()).isEqualTo("36");
+    assertThat(summarisedAlone(plan)).containsExactly(1L, 1L);
+    assertThat(summarisedScans(shard.plan("v9@v1:so_far"))).isOne();
+  }
+
+  @Test
+  void aDealersLoansAreKeptLiveAndTooManyAreRefused() {
+    Plan plan = define("count, latest_per: type, where: online");
+    BusyKeys keys = Shard.busyFrom(1000, 16 << 20);
+    Evaluator live = new Evaluator(Reader.waiting(), () -> {}, () -> {}, keys);
+    streamLoans(0, 50_000, 50_000);
+    for (int closed = 0; closed < 40; closed++) {
+      assertThat(read(live, plan)).containsExactly(Integer.toString(50_000 - closed));
+      stream(-closed - 1, START + 1, "'type': 'loan%d', 'online': false".formatted(1000 * closed));
+    }
+    assertThat(keys.scans()).isGreaterThan(35);
+
+    for (int from = 50_000; from <= 200_000; from += 50_000) {
+      streamLoans(from, from + 50_000, Integer.MAX_VALUE);
+    }
+    assertThatThrownBy(() -> read(live, plan))
+        .hasMessageContaining("over 200000 values for `latest_per`");
+  }
+
+  private void streamLoans(int from, int to, int loans) {
+    String fields = "'type': 'loan%d', 'days': %d, 'online': true";
+    shard.stream(
+        "events",
+        IntStream.range(from, to)
+            .mapToObj(i -> event(i, START - i * Times.SECOND, fields.formatted(i % loans, i)))
+            .collect(joining("\n")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          count, window: 3mo                                 | add `align: month`
+          count, window: 0mo, align: month                   | from 1mo to 1200mo
+          count, window: 1mo15d, align: month                | from 1mo to 1200mo
+          count, window: 90d, align: month                   | beside a window such as `3mo`
+          count, window: 3mo, align: week                    | only `align: month`
+          count, window: month, hop: 1d                      | not for a window of months
+          last, of: days, latest_per: type                   | only for count, sum
+          count, latest_per: type, newest: 3, window: 1d     | not beside `latest_per`
+          count, latest_per: loan                            | has none called loan
+          slope, of: type                                    | needs a number
+          """)
+  void aDefinitionThatCannotBeRightIsRefusedWithTheCause(String aggregate, String cause) {
+    assertThatThrownBy(
+            () ->
+                shard.define(
+                    VIEW.formatted(0, "source: events, features: {f: {agg: " + aggregate + "}}")))
+        .hasMessageContaining(cause);
   }
 
   @Test

@@ -318,6 +318,7 @@ class EvaluatorModelTest {
               one.window(),
               one.hop(),
               0,
+              null,
               null);
       List<Event> marker =
           List.of(new Event(0, Math.min(erasedThrough, shard.now()), 0L, 0, Map.of()));

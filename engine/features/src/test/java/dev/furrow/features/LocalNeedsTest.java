@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.archive.Archive;
 import dev.furrow.archive.ObjectStore;
+import dev.furrow.core.Ago;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -82,7 +83,7 @@ class LocalNeedsTest {
   @Test
   void aStoredViewIsReadAgoAndAfterARevertWithNoCall() {
     shard.define(BUREAU);
-    coming = List.of(List.of(FeatureRef.parse("bureau@v1:n").earlier(70 * DAY)));
+    coming = List.of(List.of(FeatureRef.parse("bureau@v1:n").earlier(Ago.of(70 * DAY))));
     for (int month = 0; month < 9; month++) {
       long from = shard.now();
       pass(30 * DAY);
@@ -99,7 +100,7 @@ class LocalNeedsTest {
         .containsExactly("7", "missing");
     assertThat(cache.reads()).isZero();
 
-    coming = List.of(List.of(FeatureRef.parse("bureau@v1:n").earlier(130 * DAY)));
+    coming = List.of(List.of(FeatureRef.parse("bureau@v1:n").earlier(Ago.of(130 * DAY))));
     tend();
     long reads = cache.reads();
     assertThat(Shard.shown(shard.read(plan, 2, ago - 60 * DAY, shard.now()))).containsExactly("1");

@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -18,7 +19,14 @@ import java.util.stream.Stream;
 
 /** An aggregate as the manual defines it, computed the slow way. */
 record NaiveAggregate(
-    String agg, Operand of, Filter where, long window, long hop, int newest, BigDecimal p) {
+    String agg,
+    Operand of,
+    Filter where,
+    long window,
+    long hop,
+    int newest,
+    BigDecimal p,
+    String latestPer) {
   private static final MathContext AMPLE = new MathContext(200);
 
   /** An id is a Long or a String. A field is absent if it is null. */
@@ -48,7 +56,7 @@ record NaiveAggregate(
 
   /** A window of 0 is all time, and a hop or a newest of 0 is none. For nth_last, that is its n. */
   String yaml() {
-    return "{agg: %s%s, where: \"%s\"%s%s%s%s}"
+    return "{agg: %s%s, where: \"%s\"%s%s%s%s%s}"
         .formatted(
             agg,
             of == null ? "" : ", of: \"" + of.text() + "\"",
@@ -56,12 +64,17 @@ record NaiveAggregate(
             window == 0 ? "" : ", window: " + window / Times.MINUTE + "m",
             hop == 0 ? "" : ", hop: " + hop / Times.MINUTE + "m",
             newest == 0 ? "" : (agg.equals("nth_last") ? ", n: " : ", newest: ") + newest,
-            p == null ? "" : ", p: " + p);
+            p == null ? "" : ", p: " + p,
+            latestPer == null ? "" : ", latest_per: " + latestPer);
   }
 
   /** The events that match, out of an entity's visible ones in order. */
   List<Event> rows(List<Event> visible, End end) {
-    return withValues(passing(visible, end));
+    return latestPer == null
+        ? withValues(passing(visible, end))
+        : visible.stream()
+            .filter(one -> isWithin(one.time(), end) && one.fields().containsKey(latestPer))
+            .toList();
   }
 
   private List<Event> withValues(List<Event> events) {
@@ -69,10 +82,14 @@ record NaiveAggregate(
   }
 
   private List<Event> passing(List<Event> visible, End end) {
-    return visible.stream()
-        .filter(event -> isWithin(event.time(), end))
-        .filter(where.test())
-        .toList();
+    List<Event> events = visible.stream().filter(event -> isWithin(event.time(), end)).toList();
+    if (latestPer != null) {
+      Map<Object, Event> latest = new HashMap<>();
+      events.forEach(event -> latest.put(normal(event.fields().get(latestPer)), event));
+      latest.remove(null);
+      events = List.copyOf(latest.values());
+    }
+    return events.stream().filter(where.test()).toList();
   }
 
   private boolean isWithin(long eventTime, End end) {
@@ -137,6 +154,7 @@ record NaiveAggregate(
           case "nth_last" -> values.size() < newest ? null : values.get(values.size() - newest);
           case "variance" -> values.size() < 2 ? null : variance(values).doubleValue();
           case "stddev" -> values.size() < 2 ? null : variance(values).sqrt(AMPLE).doubleValue();
+          case "slope" -> slope(rows, values);
           case "time_since_last" ->
               BigDecimal.valueOf(time - rows.getLast().time(), 6).doubleValue();
           case "percentile", "approx_percentile" -> percentile(sorted(values));
@@ -183,6 +201,23 @@ record NaiveAggregate(
 
   private static BigDecimal sum(List<Object> values) {
     return numbers(values).reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+
+  /** From the distances to the means, all scaled by the count to keep them exact. */
+  private static Double slope(List<Event> rows, List<Object> values) {
+    BigDecimal count = BigDecimal.valueOf(rows.size());
+    BigDecimal times = sum(rows.stream().<Object>map(Event::time).toList());
+    BigDecimal total = sum(values);
+    BigDecimal together = BigDecimal.ZERO;
+    BigDecimal spread = BigDecimal.ZERO;
+    for (int i = 0; i < rows.size(); i++) {
+      BigDecimal time = exact(rows.get(i).time()).multiply(count).subtract(times);
+      together = together.add(time.multiply(exact(values.get(i)).multiply(count).subtract(total)));
+      spread = spread.add(time.pow(2));
+    }
+    return spread.signum() == 0
+        ? null
+        : together.multiply(exact(Times.DAY)).divide(spread, AMPLE).doubleValue();
   }
 
   /** The squared distances from the mean, all scaled by the count to keep them exact. */

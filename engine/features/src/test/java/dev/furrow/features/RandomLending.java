@@ -120,6 +120,7 @@ final class RandomLending {
                 "max",
                 "variance",
                 "stddev",
+                "slope",
                 "time_since_last",
                 "percentile",
                 "mode",
@@ -137,16 +138,29 @@ final class RandomLending {
           case "count_distinct", "approx_distinct", "mode", "first", "last" -> anyField;
           default -> number;
         };
-    int newest = random.nextInt(4) == 0 ? oneOf(List.of(1, 2, 5, 30, 128, 300)) : 0;
+    String latestPer =
+        List.of("count", "count_distinct", "sum", "avg", "min", "max").contains(agg)
+                && random.nextInt(3) == 0
+            ? oneOf(List.of("type", "type", "days", "days", "online", "ratio", "amount"))
+            : null;
+    int newest =
+        latestPer == null && random.nextInt(4) == 0 ? oneOf(List.of(1, 2, 5, 30, 128, 300)) : 0;
     BigDecimal p = agg.endsWith("percentile") ? BigDecimal.valueOf(oneOf(PERCENTS), 2) : null;
     boolean allTime =
         newest == 0
-            && !List.of("count_distinct", "percentile", "mode").contains(agg)
+            && (latestPer != null || !List.of("count_distinct", "percentile", "mode").contains(agg))
             && random.nextInt(8) == 0;
     long window = allTime ? 0 : oneOf(List.of(Times.HOUR, Times.DAY, 2 * Times.DAY, 5 * Times.DAY));
     long hop = window >= Times.DAY ? oneOf(List.of(0L, 0L, Times.HOUR, Times.DAY)) : 0;
     return new NaiveAggregate(
-        agg.equals("last") && newest > 0 ? "nth_last" : agg, of, filter(2), window, hop, newest, p);
+        agg.equals("last") && newest > 0 ? "nth_last" : agg,
+        of,
+        filter(2),
+        window,
+        hop,
+        newest,
+        p,
+        latestPer);
   }
 
   private Filter filter(int depth) {

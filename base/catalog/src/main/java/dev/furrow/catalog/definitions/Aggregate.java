@@ -16,17 +16,19 @@ import org.jspecify.annotations.Nullable;
  * @param newest only so many of the events count, the newest
  * @param p of a percentile, from 0 to 1
  * @param n of {@code nth_last}; 1 is the last
+ * @param latestPer a field, for each value of which only the newest event in the window counts
  */
 public record Aggregate(
     String name,
     Agg agg,
     @Nullable String of,
     @Nullable String where,
-    @Nullable Duration window,
+    @Nullable WindowLength window,
     @Nullable Duration hop,
     @Nullable Integer newest,
     @Nullable Double p,
-    @Nullable Integer n) {
+    @Nullable Integer n,
+    @Nullable String latestPer) {
 
   /** The aggregate functions. */
   public enum Agg {
@@ -45,7 +47,8 @@ public record Aggregate(
     MODE,
     APPROX_DISTINCT,
     APPROX_PERCENTILE,
-    NTH_LAST;
+    NTH_LAST,
+    SLOPE;
 
     public String spelling() {
       return name().toLowerCase(Locale.ROOT);
@@ -59,8 +62,21 @@ public record Aggregate(
 
   /** The names in it, which include all the fields that it reads. */
   public Stream<String> names(TableSchema source) {
-    return Stream.concat(
-        Stream.ofNullable(of).flatMap(computes(source) ? ExpressionNames::in : Stream::of),
-        Stream.ofNullable(where).flatMap(ExpressionNames::in));
+    return Stream.of(
+            Stream.ofNullable(of).flatMap(computes(source) ? ExpressionNames::in : Stream::of),
+            Stream.ofNullable(where).flatMap(ExpressionNames::in),
+            Stream.ofNullable(latestPer))
+        .flatMap(names -> names);
+  }
+
+  /** What it uses that release 0.5.0 does not know, if anything. */
+  public @Nullable String novelty() {
+    if (agg == Agg.NTH_LAST || agg == Agg.SLOPE) {
+      return agg.spelling();
+    }
+    if (window != null && window.kind() != WindowLength.Kind.SLIDING) {
+      return "a window of months";
+    }
+    return latestPer == null ? null : "latest_per";
   }
 }

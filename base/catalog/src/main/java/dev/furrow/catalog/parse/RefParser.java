@@ -1,6 +1,8 @@
 package dev.furrow.catalog.parse;
 
+import dev.furrow.core.Ago;
 import dev.furrow.core.FeatureRef;
+import dev.furrow.core.Months;
 import dev.furrow.core.Times;
 import java.util.stream.Stream;
 
@@ -20,6 +22,12 @@ final class RefParser {
     return item.required("ref")
         .as(FeatureRef::parsePlain)
         .through(item.orNull("via", via -> via.as(FeatureRef::parsePlain)))
-        .earlier(item.optional("ago").map(Element::positiveDuration).map(Times::of).orElse(0L));
+        .earlier(item.optional("ago").map(RefParser::ago).orElse(Ago.NONE));
+  }
+
+  private static Ago ago(Element span) {
+    return span.isText() && Months.areNamedIn(span.text())
+        ? span.as(Ago::parse)
+        : Ago.of(Times.of(span.positiveDuration()));
   }
 }

@@ -5,29 +5,37 @@ import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Needed;
+import dev.furrow.core.Ago;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One feature version.
  *
  * @param index its place among the view's features, which for a stored view is its field
- * @param ago how many microseconds before a request's event time it is read, by what pins it
+ * @param ago how long before a request's event time it is read, by what pins it
  * @param counting that of its catalog's newest instant, unless another was asked for
  */
-public record Feature(FeatureRef ref, View view, int index, long ago, Counting counting)
+public record Feature(FeatureRef ref, View view, int index, Ago ago, Counting counting)
     implements Needed.Reach {
   public Feature(FeatureRef ref, View view, int index) {
-    this(ref, view, index, 0, Counting.PLAIN);
+    this(ref, view, index, Ago.NONE, Counting.PLAIN);
   }
 
   /** The event time at which it is read for a request at {@code time}. */
   public long readAt(long time) {
-    return Objects.requireNonNullElse(counting.days(), LocalDays.UTC).minus(time, ago);
+    return ago.before(
+        time, goesByZone(ago) && counting.days() instanceof LocalDays days ? days : LocalDays.UTC);
+  }
+
+  /**
+   * Whether an {@code ago} counts in its zone. A stored view's days are UTC's, but not its months.
+   */
+  public boolean goesByZone(Ago span) {
+    return aggregate() != null ? span.goesByCalendar() : span.hasMonths();
   }
 
   public FeatureDays days() {
@@ -38,8 +46,8 @@ public record Feature(FeatureRef ref, View view, int index, long ago, Counting c
     return other.equals(counting) ? this : new Feature(ref, view, index, ago, other);
   }
 
-  public Feature withAgo(long micros) {
-    return new Feature(ref, view, index, micros, counting);
+  public Feature withAgo(Ago span) {
+    return new Feature(ref, view, index, span, counting);
   }
 
   /** What a request at {@code time} needs of its table, which holds that much at {@code asOf}. */

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.views;
 
+import dev.furrow.core.Ago;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
 import java.util.Objects;
@@ -20,8 +21,8 @@ public record FeatureDays(int tableId, long definedAt, @Nullable LocalDays defin
   }
 
   /** The event time that lies a span earlier, for a read at an acceptance time. */
-  public long minus(long time, long span, Calendars calendars, long asOf) {
-    return Objects.requireNonNullElse(at(calendars, asOf), LocalDays.UTC).minus(time, span);
+  public long minus(long time, Ago span, Calendars calendars, long asOf) {
+    return span.before(time, Objects.requireNonNullElse(at(calendars, asOf), LocalDays.UTC));
   }
 
   private @Nullable LocalDays adopted(Calendars calendars, long asOf) {

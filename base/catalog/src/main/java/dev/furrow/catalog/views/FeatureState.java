@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param publishedAt when its backfill was published; {@code definedAt} if it needs none
  * @param lastField the highest index among the fields that it reads, which decides its coverage
  * @param uses the features that a derived feature's expression names
- * @param days those of an aggregate's source when it was defined. Absent before release 0.5.0.
+ * @param days those of its table when it was defined. An aggregate has them from release 0.5.0 on,
+ *     and a stored feature from 0.6.0.
  * @param partZones if it takes parts of a time, the zones that its tables had when it was defined.
  *     Absent before release 0.6.0, and if they had none: such parts are UTC's.
  */
@@ -30,6 +31,10 @@ public record FeatureState(
   public FeatureState published(long time) {
     return new FeatureState(
         definedAt, Math.min(publishedAt, time), lastField, uses, days, partZones);
+  }
+
+  public FeatureState withDays(LocalDays zone) {
+    return new FeatureState(definedAt, publishedAt, lastField, uses, zone, partZones);
   }
 
   /** Its {@link #partZones}, by the rules that hold at an acceptance time. */

@@ -1,7 +1,13 @@
 package dev.furrow.catalog.views;
 
+import static dev.furrow.catalog.definitions.WindowLength.Kind.SLIDING;
+import static dev.furrow.catalog.definitions.WindowLength.Kind.THIS_MONTH;
+import static dev.furrow.catalog.definitions.WindowLength.Kind.WHOLE_MONTHS;
+
 import dev.furrow.catalog.definitions.Aggregate;
+import dev.furrow.catalog.definitions.WindowLength;
 import dev.furrow.core.LocalDays;
+import dev.furrow.core.Months;
 import dev.furrow.core.Times;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -9,23 +15,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * The event times that an aggregate covers.
  *
- * @param length in microseconds, or {@link Times#NEVER} for all time since the origin
+ * @param length in microseconds, of months at their longest, or {@link Times#NEVER} for all time
+ *     since the origin
  * @param hop 0 for none
- * @param days present if the length or the hop counts a zone's days
+ * @param days present if it counts a zone's days or months
  */
 public record Window(
-    long length, long hop, long origin, @Nullable LocalDays days, Counting.Feed feed) {
+    WindowLength.Kind kind,
+    long length,
+    long hop,
+    long origin,
+    @Nullable LocalDays days,
+    Counting.Feed feed) {
   public static final Window ALL_TIME = sliding(Times.NEVER);
 
   public static Window of(Aggregate aggregate, Counting counting, long origin) {
-    long length = aggregate.window() == null ? Times.NEVER : Times.of(aggregate.window());
+    WindowLength declared = aggregate.window();
+    WindowLength.Kind kind = declared == null ? SLIDING : declared.kind();
+    long length = declared == null ? Times.NEVER : declared.micros();
     long hop = aggregate.hop() == null ? 0 : Times.of(aggregate.hop());
     boolean countsDays = LocalDays.areWhole(length) || LocalDays.areWhole(hop);
-    return new Window(length, hop, origin, countsDays ? counting.days() : null, counting.feed());
+    return new Window(
+        kind, length, hop, origin, countsDays ? counting.days() : null, counting.feed());
   }
 
   public static Window sliding(long length) {
-    return new Window(length, 0, Times.BEGINNING, null, Counting.Feed.STREAM);
+    return new Window(SLIDING, length, 0, Times.BEGINNING, null, Counting.Feed.STREAM);
   }
 
   /** The most time that it spans while no clocks change, or {@link Times#NEVER} without a limit. */
@@ -33,10 +48,31 @@ public record Window(
     return length == Times.NEVER ? length : length + hop;
   }
 
+  /** Likewise, the most time from its start to the time that is read. */
+  public long furthestBack() {
+    return kind == WHOLE_MONTHS ? length + Months.LONGEST : reach();
+  }
+
+  /** About the first time whose read needs nothing from before an instant. It must have a limit. */
+  public long firstWithin(long instant) {
+    if (kind != SLIDING) {
+      return calendar().monthStart(instant - 1, kind == THIS_MONTH ? 1 : 1 + months());
+    }
+    return (hop == 0 ? instant : Math.ceilDiv(instant, hop) * hop) + length;
+  }
+
+  /** The next time after one at which its start passes a whole month, or {@link Times#NEVER}. */
+  public long nextLeap(long time) {
+    return kind == SLIDING ? Times.NEVER : calendar().monthStart(time, 1);
+  }
+
   /** The first instant in the window whose last is {@code end}. */
   public long start(long end) {
     if (length == Times.NEVER) {
       return origin;
+    }
+    if (kind != SLIDING) {
+      return calendar().monthStart(end, 1 - months());
     }
     if (hop == 0) {
       return days == null ? end - length + 1 : days.firstOf(length, end);
@@ -54,20 +90,34 @@ public record Window(
    */
   public long end(long time, long loadedTo) {
     long last = Math.min(time, isOverLoads() ? loadedTo - 1 : loadedTo);
-    return wholeDays() instanceof LocalDays whole ? whole.floor(last + 1, Times.DAY) - 1 : last;
+    return switch (kind) {
+      case SLIDING -> endsWithDay() ? calendar().floor(last + 1, Times.DAY) - 1 : last;
+      // Until a load reaches it, the month has nothing, and the one before must not stand in.
+      case THIS_MONTH -> last == time ? time : Math.max(last, calendar().monthStart(time, 0));
+      case WHOLE_MONTHS -> calendar().monthStart(Math.min(time, loadedTo), 0) - 1;
+    };
   }
 
   /** Equal for the windows that always have the same {@link #end}. */
-  public record Ending(boolean overLoads, @Nullable LocalDays wholeDays) {}
+  public record Ending(WindowLength.Kind kind, boolean overLoads, @Nullable LocalDays calendar) {}
 
   public Ending ending() {
-    return new Ending(isOverLoads(), wholeDays());
+    if (kind == THIS_MONTH && !isOverLoads()) {
+      return new Ending(SLIDING, false, null);
+    }
+    return new Ending(kind, isOverLoads(), kind != SLIDING || endsWithDay() ? calendar() : null);
   }
 
-  private @Nullable LocalDays wholeDays() {
-    return feed == Counting.Feed.DAILY_LOADS && LocalDays.areWhole(hop)
-        ? Objects.requireNonNullElse(days, LocalDays.UTC)
-        : null;
+  private boolean endsWithDay() {
+    return feed == Counting.Feed.DAILY_LOADS && LocalDays.areWhole(hop);
+  }
+
+  private LocalDays calendar() {
+    return Objects.requireNonNullElse(days, LocalDays.UTC);
+  }
+
+  private int months() {
+    return (int) (length / Months.LONGEST);
   }
 
   private boolean isOverLoads() {

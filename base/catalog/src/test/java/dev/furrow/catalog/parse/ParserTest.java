@@ -8,6 +8,7 @@ import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.definitions.StoredView;
+import dev.furrow.catalog.definitions.WindowLength;
 import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.Predictor;
@@ -92,8 +93,9 @@ class ParserTest {
                         Aggregate.Agg.SUM,
                         "amount",
                         null,
-                        Duration.ofDays(30),
+                        WindowLength.parse("30d"),
                         Duration.ofDays(1),
+                        null,
                         null,
                         null,
                         null))));

@@ -30,6 +30,11 @@ public record Aggregation(Aggregator aggregator, Expr of, Condition rows) {
             ? Condition.always()
             : ExprCompiler.condition(aggregate.where(), name -> column(source, name), zones);
     Aggregation ofAll = among(where, aggregate, source, zones);
+    if (aggregate.latestPer() instanceof String name) {
+      Expr.Variable key = column(source, name);
+      // Any event with a key may end an older one, so each counts toward the value's times.
+      return new Aggregation(Chosen.latestPer(key, ofAll), ofAll.of, new Condition.Present(key));
+    }
     Integer count = aggregate.n() != null ? aggregate.n() : aggregate.newest();
     if (count == null) {
       return ofAll;
@@ -37,7 +42,7 @@ public record Aggregation(Aggregator aggregator, Expr of, Condition rows) {
     Aggregation ofChosen = among(Condition.always(), aggregate, source, zones);
     // Like `last`, `nth_last` passes over nulls, while `newest` counts them.
     Condition candidates = aggregate.n() != null ? ofAll.rows : where;
-    return new Aggregation(new Newest(count, candidates, ofChosen), ofAll.of, ofAll.rows);
+    return new Aggregation(Chosen.newest(count, candidates, ofChosen), ofAll.of, ofAll.rows);
   }
 
   private static Aggregation among(
@@ -68,9 +73,13 @@ public record Aggregation(Aggregator aggregator, Expr of, Condition rows) {
 
   /** The source's fields that it aggregates or filters by. */
   public IntStream fields() {
-    return Stream.concat(of.variables(), rows.variables())
+    return Stream.concat(variables(), aggregator.otherVariables())
         .mapToInt(Expr.Variable::slot)
         .filter(slot -> slot >= 0);
+  }
+
+  Stream<Expr.Variable> variables() {
+    return Stream.concat(of.variables(), rows.variables());
   }
 
   public List<Measure> measures() {

@@ -3,11 +3,13 @@ package dev.furrow.features.aggregate;
 import dev.furrow.catalog.definitions.Aggregate;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.exact.Spread;
+import dev.furrow.features.expr.Expr;
 import dev.furrow.features.fold.Measure;
 import dev.furrow.features.fold.Measure.Kind;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** One aggregate: which fields it takes, which measures it needs, and its value from those. */
 public interface Aggregator {
@@ -24,6 +26,7 @@ public interface Aggregator {
       case FIRST -> new FirstOrLast(Kind.FIRST);
       case LAST -> new FirstOrLast(Kind.LAST);
       case NTH_LAST -> new NthLast(Objects.requireNonNull(aggregate.n()));
+      case SLOPE -> new Slope();
       case TIME_SINCE_LAST -> new TimeSinceLast();
       case PERCENTILE -> new Percentile(shareOf(aggregate));
       case MODE -> new Mode();
@@ -46,8 +49,12 @@ public interface Aggregator {
 
   FieldType type(FieldType field);
 
-  /** At most {@link FeatureMeasures#MAX_MEASURES}. */
   List<Measure> measures(Aggregation of);
+
+  /** The variables that it reads besides those of its {@link Aggregation}'s value and rows. */
+  default Stream<Expr.Variable> otherVariables() {
+    return Stream.empty();
+  }
 
   /** Whether its measures are often too large to save. It then must not slow others' reads. */
   default boolean outgrowsPages() {

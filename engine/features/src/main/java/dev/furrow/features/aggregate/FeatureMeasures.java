@@ -8,7 +8,6 @@ import java.math.BigInteger;
 
 /** One feature's measures in a finished fold, and the place for its value. */
 public interface FeatureMeasures {
-  int MAX_MEASURES = 3;
 
   Fold fold();
 

@@ -5,7 +5,10 @@ import dev.furrow.features.fold.Measure;
 import dev.furrow.features.fold.Measure.Kind;
 import java.util.List;
 
-/** Over the {@link Newest} n events, the value in the first, or null if they are fewer. */
+/**
+ * Over the {@linkplain Chosen#newest newest} n events, the value in the first, or null if they are
+ * fewer.
+ */
 record NthLast(int n) implements Aggregator {
   private static final FirstOrLast FIRST = new FirstOrLast(Kind.FIRST);
 

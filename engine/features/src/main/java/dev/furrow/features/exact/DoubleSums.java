@@ -1,7 +1,5 @@
 package dev.furrow.features.exact;
 
-import java.math.BigInteger;
-
 /**
  * Exact sums of finite doubles and of their squares. Every double is a whole multiple of 2^-1074,
  * so a sum is one very wide integer, held in {@link Limbs}.
@@ -13,7 +11,12 @@ public final class DoubleSums {
   /** Cells in a sum of squares. */
   public static final int SQUARE_CELLS = 134;
 
-  private static final int UNIT_EXPONENT = -1074;
+  /** Cells in a sum of products with longs. */
+  public static final int PRODUCT_CELLS = SUM_CELLS + 2;
+
+  /** A sum counts multiples of 2 to this power. */
+  public static final int UNIT_EXPONENT = -1074;
+
   private static final long FRACTION = (1L << 52) - 1;
 
   private DoubleSums() {}
@@ -29,6 +32,16 @@ public final class DoubleSums {
     int position = 2 * position(bits);
     Limbs.addShifted(cells, at, significand * significand, position, 1);
     Limbs.addShifted(cells, at, Math.multiplyHigh(significand, significand), position + 64, 1);
+  }
+
+  /** Adds the product of the double with the given bits, and a long. */
+  public static void addProduct(long[] cells, int at, long bits, long factor) {
+    long significand = significand(bits);
+    long magnitude = Math.abs(factor);
+    long sign = ((bits ^ factor) >> 63) | 1;
+    Limbs.addShifted(cells, at, significand * magnitude, position(bits), sign);
+    Limbs.addShifted(
+        cells, at, Math.unsignedMultiplyHigh(significand, magnitude), position(bits) + 64, sign);
   }
 
   /** Rounds a sum divided by {@code divisor}. The cells change, but keep their value. */
@@ -56,8 +69,8 @@ public final class DoubleSums {
             Limbs.lowZeros(cells, sum, SUM_CELLS),
             Limbs.lowZeros(cells, squares, SQUARE_CELLS) / 2);
     return spread.of(
-        trimmed(cells, sum + skipped, SUM_CELLS - skipped),
-        trimmed(cells, squares + 2 * skipped, SQUARE_CELLS - 2 * skipped),
+        Limbs.valueOf(cells, sum + skipped, SUM_CELLS - skipped),
+        Limbs.valueOf(cells, squares + 2 * skipped, SQUARE_CELLS - 2 * skipped),
         count,
         0,
         UNIT_EXPONENT + skipped * Limbs.BITS);
@@ -91,10 +104,6 @@ public final class DoubleSums {
       cells[cell] = -cells[cell];
     }
     Limbs.carry(cells, low, top);
-  }
-
-  private static BigInteger trimmed(long[] cells, int at, int length) {
-    return Limbs.toBigInteger(cells, at, Limbs.significantLength(cells, at, length));
   }
 
   private static long significand(long bits) {

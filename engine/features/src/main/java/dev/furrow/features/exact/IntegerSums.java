@@ -21,12 +21,17 @@ public final class IntegerSums {
   }
 
   public static void addSquare(long[] cells, int at, long value) {
-    long low = value * value;
-    long high = Math.multiplyHigh(value, value);
+    addProduct(cells, at, value, value);
+  }
+
+  /** A sum of products takes the cells of a sum of squares. */
+  public static void addProduct(long[] cells, int at, long value, long factor) {
+    long low = value * factor;
+    long high = Math.multiplyHigh(value, factor);
     cells[at] += low & Limbs.MASK;
     cells[at + 1] += low >>> Limbs.BITS;
     cells[at + 2] += high & Limbs.MASK;
-    cells[at + 3] += high >>> Limbs.BITS;
+    cells[at + 3] += high >> Limbs.BITS;
   }
 
   /** Whether a sum fits a long. */

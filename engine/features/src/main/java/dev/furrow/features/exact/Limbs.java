@@ -26,6 +26,13 @@ public final class Limbs {
     return value;
   }
 
+  /** The same, and quicker for a long run that is mostly zeros. */
+  public static BigInteger valueOf(long[] cells, int at, int length) {
+    int end = significantLength(cells, at, length);
+    int low = lowZeros(cells, at, end);
+    return toBigInteger(cells, at + low, end - low).shiftLeft(BITS * low);
+  }
+
   /** How many of a run's least significant cells are zero. */
   public static int lowZeros(long[] cells, int at, int length) {
     int zeros = 0;

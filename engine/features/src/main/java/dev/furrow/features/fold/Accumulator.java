@@ -16,10 +16,10 @@ abstract sealed class Accumulator
         PartialMeasure,
         Counter,
         DistinctValues,
-        DoubleSum,
         Extreme,
         IntegerSum,
-        Pick {
+        Pick,
+        WideSum {
   int cells() {
     return 1;
   }

@@ -8,11 +8,20 @@ final class ChosenRows implements Slice {
   private final Slice slice;
   private final int from;
   private final int to;
-  private final long[] mask = new long[Block.MAX_ROWS / Long.SIZE];
+  private final long[] mask;
+
+  /** Takes the rows of a mask, which must not change. */
+  ChosenRows(Slice slice, long[] mask) {
+    this.slice = slice;
+    this.mask = mask;
+    from = slice.from();
+    to = slice.to();
+  }
 
   /** Takes the {@linkplain Fold#place places} {@code [first, end)} of an array, which descend. */
   ChosenRows(Slice slice, long[] places, int first, int end) {
     this.slice = slice;
+    mask = new long[Block.MAX_ROWS / Long.SIZE];
     from = Fold.rowAt(places[end - 1]);
     to = Fold.rowAt(places[first]) + 1;
     for (int i = first; i < end; i++) {

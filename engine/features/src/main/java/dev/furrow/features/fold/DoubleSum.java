@@ -1,10 +1,9 @@
 package dev.furrow.features.fold;
 
 import dev.furrow.features.exact.DoubleSums;
-import dev.furrow.store.bytes.Buffer;
 
-/** The exact sum of doubles, or of their squares. Its word says where in the tail the limbs are. */
-final class DoubleSum extends Accumulator {
+/** The exact sum of doubles, or of their squares. */
+final class DoubleSum extends WideSum {
   private final boolean squares;
 
   DoubleSum(boolean squares) {
@@ -29,24 +28,6 @@ final class DoubleSum extends Accumulator {
           DoubleSums.add(cells, cell, values[i]);
         }
       }
-    }
-  }
-
-  @Override
-  void save(Fold fold, PackedSlots steps, int run, long[] words, Buffer tail) {
-    long[] cells = fold.cells();
-    for (int step = steps.first(run), end = steps.end(run);
-        step < end;
-        step += PackedSlots.STRIDE) {
-      words[steps.right(step)] = Page.saveLimbs(cells, steps.cell(step), cells(), tail);
-    }
-  }
-
-  @Override
-  void merge(Fold fold, Pages pages, PackedSlots steps, int run) {
-    for (int step = steps.first(run); step < steps.end(run); step += PackedSlots.STRIDE) {
-      Page.mergeLimbs(
-          pages.tail(steps, step, pages.word(steps, step)), fold.cells(), steps.cell(step));
     }
   }
 }

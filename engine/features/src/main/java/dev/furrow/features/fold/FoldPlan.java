@@ -248,6 +248,9 @@ public final class FoldPlan {
     private Slot newSlot(Measure measure) {
       int cell = cellCount;
       cellCount += measure.kind().accumulator.cells();
+      if (measure.kind().accumulator instanceof Moment) {
+        var _ = columns.use(Measure.EVENT_TIME);
+      }
       // A filter mostly ends by asking that the aggregated field is not null. That is the same for
       // a whole run of steps, and left to the circuit it would take a gate for each.
       Condition rows = measure.rows();

@@ -1,10 +1,11 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.features.expr.Expr;
 import org.jspecify.annotations.Nullable;
 
 /** A measure of a {@link LiveFold} whose cells do not simply add up. It can also lose rows. */
 abstract sealed class LiveMeasure
-    permits LiveExtreme, LiveHistogram, LiveRows, LiveSketch, LiveValues {
+    permits LiveExtreme, LiveHistogram, LiveLatest, LiveRows, LiveSketch, LiveValues {
   static final int GAINED = 1;
   static final int LOST = -1;
 
@@ -17,7 +18,8 @@ abstract sealed class LiveMeasure
   /** Null for a measure whose cells add up. */
   static @Nullable LiveMeasure of(Measure measure, Stretches stretches, long maxBytes) {
     return switch (measure.kind()) {
-      case COUNT, SUM, SQUARES, DOUBLE_SUM, DOUBLE_SQUARES -> null;
+      case COUNT, SUM, SQUARES, DOUBLE_SUM, DOUBLE_SQUARES, MOMENT, DOUBLE_MOMENT -> null;
+      case LATEST -> new LiveLatest((Expr.Variable) measure.column(), stretches, maxBytes);
       case MIN, MAX, ACCEPTED -> new LiveExtreme(measure.kind(), stretches);
       case FIRST, LAST, NEWEST -> new LiveRows(measure, stretches, maxBytes);
       case DISTINCT, FREQUENCIES -> new LiveValues(measure);

@@ -32,7 +32,10 @@ public record Measure(Kind kind, Condition rows, Expr column, int limit) {
     FREQUENCIES(new PartialMeasure(Frequencies::new)),
     DISTINCT_SKETCH(new PartialMeasure(_ -> new DistinctSketch())),
     HISTOGRAM(new PartialMeasure(_ -> new Histogram())),
-    NEWEST(new PartialMeasure(NewestRows::new, /* readsValues= */ false));
+    NEWEST(new PartialMeasure(NewestRows::new, /* readsValues= */ false)),
+    MOMENT(new Moment(/* isOfDoubles= */ false)),
+    DOUBLE_MOMENT(new Moment(/* isOfDoubles= */ true)),
+    LATEST(new PartialMeasure(LatestPerValue::new));
 
     final Accumulator accumulator;
 

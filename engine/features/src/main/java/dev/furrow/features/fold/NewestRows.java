@@ -8,7 +8,7 @@ import java.util.function.LongConsumer;
  * The newest so many rows, by time and then id, each as its time and {@linkplain Fold#place place}.
  * They are saved from the newest on, after their number, as differences from the one before.
  */
-public final class NewestRows extends Partial {
+public final class NewestRows extends Choice {
   /** Every model reads a summary's whole record, so one that needs more rows does without it. */
   public static final int MAX_SUMMARISED = 128;
 
@@ -32,39 +32,18 @@ public final class NewestRows extends Partial {
     }
   }
 
-  private final Fold fold;
   private final Rows offered = new Rows();
   private Rows kept = new Rows();
   private Rows spare = new Rows();
   private int limit;
 
   NewestRows(Fold fold) {
-    this.fold = fold;
+    super(fold);
   }
 
-  /**
-   * Folds just these rows, whatever the plan's windows. The result is valid until the next call.
-   */
-  public Fold foldBy(FoldPlan plan) {
-    Fold second = fold.partials().secondFold();
-    second.begin(plan, _ -> Long.MIN_VALUE);
-    addSlices(second, /* areSummarised= */ true);
-    second.endSummarisedRows();
-    addSlices(second, /* areSummarised= */ false);
-    second.finish(Checkpoint.Source.NONE, fold.onHeavyWork());
-    return second;
-  }
-
-  private void addSlices(Fold second, boolean areSummarised) {
-    long[] places = kept.places;
-    for (int end = kept.size, first = end; end > 0; end = first) {
-      while (first > 0 && places[first - 1] / Block.MAX_ROWS == places[end - 1] / Block.MAX_ROWS) {
-        first--;
-      }
-      if (fold.isSummarised(places[first]) == areSummarised) {
-        second.add(new ChosenRows(fold.sliceAt(places[first]), places, first, end));
-      }
-    }
+  @Override
+  void addTo(Fold second) {
+    addPlaces(second, kept.places, kept.size);
   }
 
   @Override

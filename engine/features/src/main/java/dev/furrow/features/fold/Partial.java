@@ -4,7 +4,7 @@ import dev.furrow.store.bytes.Buffer;
 import java.util.function.LongConsumer;
 
 /** The state of a measure that does not fit in cells. It belongs to one fold, and is reused. */
-abstract sealed class Partial permits DistinctSketch, Frequencies, Histogram, NewestRows {
+abstract sealed class Partial permits DistinctSketch, Frequencies, Histogram, Choice {
   private boolean isDropped;
 
   /** Becomes that of a measure over no rows. */

@@ -23,6 +23,7 @@ public final class Partials {
   private final Map<Measure.Kind, Deque<Partial>> idle = new EnumMap<>(Measure.Kind.class);
   private List<Need> needs = List.of();
   private long idleBytes;
+  private long groups;
   private FoldAllowance allowance = new FoldAllowance(COUNTING_BYTES);
   private @Nullable Fold second;
 
@@ -44,7 +45,11 @@ public final class Partials {
     return (Histogram) at(cell);
   }
 
-  public NewestRows newestRows(int cell) {
+  public Choice choice(int cell) {
+    return (Choice) at(cell);
+  }
+
+  NewestRows newestRows(int cell) {
     return (NewestRows) at(cell);
   }
 
@@ -59,6 +64,7 @@ public final class Partials {
       idleBytes += partial.bytes();
     }
     needs = next;
+    groups = 0;
     for (int i = 0; i < next.size(); i++) {
       Need need = next.get(i);
       Partial partial = idleOf(need).poll();
@@ -101,6 +107,12 @@ public final class Partials {
   /** If so, one is dropped as soon as it is too large for a page. */
   boolean areOnlySaved() {
     return areOnlySaved;
+  }
+
+  /** Adds to the groups that all its {@link LatestPerValue}s hold, and returns their number. */
+  long addGroups(int more) {
+    groups += more;
+    return groups;
   }
 
   /** For those that grow with their rows. */

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.catalog.definitions.WindowLength;
 import dev.furrow.catalog.views.Counting;
 import dev.furrow.catalog.views.Window;
 import dev.furrow.core.Bytes;
@@ -76,10 +77,14 @@ public final class SummaryLayout {
     return out.toArray();
   }
 
-  /** An inverted hop says that a zone follows. A batch source has no summaries. */
+  /**
+   * An inverted hop says that a zone follows, and a length of 0 means this month. No batch source
+   * or window of whole months has summaries.
+   */
   private static void write(Window window, Bytes.Writer out) {
     LocalDays days = window.days();
-    out.int64(window.length())
+    assert window.kind() != WindowLength.Kind.WHOLE_MONTHS;
+    out.int64(window.kind() == WindowLength.Kind.THIS_MONTH ? 0 : window.length())
         .int64(days == null ? window.hop() : ~window.hop())
         .int64(window.origin());
     if (days != null) {
@@ -91,9 +96,15 @@ public final class SummaryLayout {
     long length = in.int64();
     long hop = in.int64();
     long origin = in.int64();
-    return hop < 0
-        ? new Window(length, ~hop, origin, LocalDays.parse(in.string()), Counting.Feed.STREAM)
-        : new Window(length, hop, origin, null, Counting.Feed.STREAM);
+    WindowLength declared =
+        length == 0 ? WindowLength.THIS_MONTH : new WindowLength(WindowLength.Kind.SLIDING, length);
+    return new Window(
+        declared.kind(),
+        declared.micros(),
+        hop < 0 ? ~hop : hop,
+        origin,
+        hop < 0 ? LocalDays.parse(in.string()) : null,
+        Counting.Feed.STREAM);
   }
 
   /** The event time at which a window's edge ends, and its pages take over. */

@@ -40,8 +40,6 @@ import dev.furrow.server.serving.Others;
 import dev.furrow.server.serving.PlanGrants;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -317,7 +315,7 @@ public final class Explainer {
                 CompositeKey.typeOf(part.keyColumns()),
                 key,
                 part.link() == null ? null : part.link().feature(),
-                part.ago() == 0 ? null : Duration.of(part.ago(), ChronoUnit.MICROS));
+                part.ago().isNone() ? null : part.ago());
         for (var read : byTimeRead(part, then).entrySet()) {
           var order =
               new RowsBehind.Order(

@@ -6,6 +6,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.Ago;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FeatureRef;
@@ -17,7 +18,6 @@ import dev.furrow.server.serving.Standings;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,8 +48,7 @@ record RowsBehind(
    *
    * @param via the feature that gave the key, if the request did not
    */
-  record Whose(
-      String entityType, EntityKey entity, @Nullable FeatureRef via, @Nullable Duration ago) {}
+  record Whose(String entityType, EntityKey entity, @Nullable FeatureRef via, @Nullable Ago ago) {}
 
   /**
    * Asks for the rows behind some features of one key.

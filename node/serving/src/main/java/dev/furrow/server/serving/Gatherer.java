@@ -438,7 +438,7 @@ public final class Gatherer {
       Answer answer = columns.get(part).answers()[row];
       values.add(answer.values());
       keys.add(columns.get(part).keys()[row]);
-      lag = lag.worse(answer.lag().ago(plan.parts().get(part).ago()));
+      lag = lag.worse(answer.lag().ago(plan.parts().get(part).ago().shortest()));
       nanos += answer.nanos();
     }
     return new Others(new Gathered(values), lag, keys, nanos);

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DataGuidesTest extends FromFirstModel {
   @ParameterizedTest
-  @ValueSource(strings = {"concepts", "streaming", "batch", "gaps", "training", "entities"})
+  @ValueSource(
+      strings = {"concepts", "streaming", "batch", "gaps", "training", "entities", "credit"})
   void theExampleRunsAsShown(String guide) throws IOException {
     newcomer.follow(guide);
   }
