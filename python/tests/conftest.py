@@ -35,12 +35,12 @@ def free_port() -> int:
 
 
 @contextmanager
-def running(folder: Path, *options: str | Path) -> Iterator[Node]:
+def running(folder: Path, *options: str | Path, nodes: int = 1) -> Iterator[Node]:
     with pytest.MonkeyPatch.context() as environment:
         environment.setenv("XDG_STATE_HOME", f"{folder}-state")
         port = free_port()
         command = [ROOT / "furrow", "cluster"]
-        start = ["start", "--dir", folder, "--nodes", "1", "--port", str(port), *options]
+        start = ["start", "--dir", folder, "--nodes", str(nodes), "--port", str(port), *options]
         subprocess.run([*command, *start], check=True)
         try:
             cluster = json.loads((folder / "cluster.json").read_text())

@@ -7,6 +7,7 @@ import ssl
 import threading
 import time
 import uuid
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent import futures
 from contextlib import suppress
@@ -18,7 +19,8 @@ from urllib.parse import quote
 import httpx
 
 from furrow._encoding import dumps, loads
-from furrow._steering import RetryBudget, Rotation, Throttle
+from furrow._routing import Router
+from furrow._steering import RetryBudget, Throttle
 from furrow.errors import FurrowError
 from furrow.results import Json
 
@@ -68,21 +70,47 @@ class _PerProcess:
 
     def __init__(self, urls: Sequence[str], token: str, tls: ssl.SSLContext) -> None:
         self.pid = os.getpid()
-        self.nodes = Rotation([url.rstrip("/") for url in urls])
+        self.nodes = Router([url.rstrip("/") for url in urls], self._fetch_topology)
         self.budget = RetryBudget()
-        self.throttles = {url: Throttle() for url in self.nodes.in_order()}
+        self.throttles: dict[str, Throttle] = defaultdict(Throttle)
         self.heard_at: dict[str, float] = {}
-        self.http = httpx.Client(
+        self._open_pool = partial(
+            httpx.Client,
             headers={"Authorization": f"Bearer {token}"},
             verify=tls,
             event_hooks={"request": [_name_request], "response": [_require_own_answer]},
         )
+        self._pools: dict[str, httpx.Client] = {}
+        self._opening = threading.Lock()
+        self._is_closed = False
+
+    def pool(self, url: str) -> httpx.Client:
+        """Each node has its own, since a pool polls all of its idle connections for every call."""
+        with self._opening:
+            if self._is_closed:
+                raise RuntimeError("the client is closed")
+            if url not in self._pools:
+                self._pools[url] = self._open_pool()
+            return self._pools[url]
+
+    def close(self) -> None:
+        with self._opening:
+            self._is_closed = True
+        for pool in self._pools.values():
+            pool.close()
+
+    def _fetch_topology(self, url: str) -> Json | None:
+        try:
+            answer = self.pool(url).get(url + path("topology"), timeout=_PROBE_SECONDS)
+            return loads(answer.raise_for_status().content)
+        except (httpx.HTTPError, httpx.InvalidURL, ValueError, RuntimeError):
+            return None
 
     def is_frozen(self, url: str, patience: float) -> bool:
         """A frozen node takes connections, and would hold a call for all of its wait."""
         if len(self.nodes.in_order()) > 1 and time.monotonic() > self.heard_at.get(url, 0) + _PROBE_SECONDS:
             try:
-                self.http.get(url + "/health", timeout=patience)
+                self.pool(url).get(url + "/health", timeout=patience)
             except httpx.TransportError as error:
                 return isinstance(error, httpx.ReadTimeout | httpx.ConnectTimeout)
         return False
@@ -123,7 +151,7 @@ class Connection:
         return self._process
 
     def close(self) -> None:
-        self._own().http.close()
+        self._own().close()
 
     def get(self, target: str) -> Json:
         return loads(self.send("GET", target, None).content)
@@ -181,9 +209,11 @@ class Connection:
         """A score, whose caller would rather hear a refusal than wait."""
         given = dumps(_given(body))
         call = {"Furrow-Call-Id": uuid.uuid4().hex}
-        return loads(
-            self._attempts("POST", target, given, call, [], wait=wait, retry_for=1, lookup=True).content
+        self._own().nodes.count_score()
+        answer = self._attempts(
+            "POST", target, given, call, [], wait=wait, retry_for=1, lookup=True, entity=body["entity"]
         )
+        return loads(answer.content)
 
     def send(
         self, method: str, target: str, body: object, *, wait: float = 60, retry_for: float = 30
@@ -269,6 +299,7 @@ class Connection:
         wait: float = 60,
         retry_for: float = 30,
         lookup: bool = False,
+        entity: object = None,
         in_doubt: dict[str, str] | None = None,
     ) -> httpx.Response:
         """Adds each attempt that fails to `failures`. Once one may have landed, `in_doubt` is sent too."""
@@ -287,7 +318,7 @@ class Connection:
         own = self._own()
         own.budget.earn()
         while True:
-            for url in own.nodes.in_order():
+            for url in own.nodes.in_order(entity):
                 if not lookup and own.is_frozen(url, _PROBE_SECONDS * pause / _PAUSE_SECONDS):
                     failures.append(FurrowError("unavailable", f"{url} did not answer a probe"))
                     own.nodes.leave(url)
@@ -308,14 +339,13 @@ class Connection:
                 if in_doubt and any(failure.code == "outcome_unknown" for failure in failures):
                     headers = headers | in_doubt
                 began = time.monotonic()
-                call = partial(
-                    own.http.request, method, url + target, content=content, headers=headers, timeout=timeout
-                )
+                send = own.pool(url).request
+                call = partial(send, method, url + target, content=content, headers=headers, timeout=timeout)
                 try:
                     response = call() if lookup else own.watch(url, call)
                 except httpx.TransportError as error:
                     failures.append(_silence(url, error, untrusted))
-                    own.nodes.leave(url)
+                    own.nodes.was_silent(url)
                     # Getting past the nodes that are down takes the first round, at most.
                     free = pause == _PAUSE_SECONDS
                     continue

@@ -91,13 +91,25 @@ class Throttle:
         self._filled_at = now
 
 
+class Lateness:
+    """Tells a node whose answers keep coming late from one that paused once."""
+
+    def __init__(self) -> None:
+        self._late = 0.0
+
+    def is_too_much(self, seconds: float) -> bool:
+        """Counts an answer that took so long. After a yes, the count starts over."""
+        late = max(0, self._late + (1 if seconds > _LATE_SECONDS else -_FORGIVEN_PER_PROMPT_ANSWER))
+        self._late = 0 if late >= _LATE_ANSWERS_BORNE else late
+        return late >= _LATE_ANSWERS_BORNE
+
+
 class Rotation:
-    """Keeps to one node until it fails or is slow. If all are slow, going round does no harm."""
+    """Keeps to one node until it is left. If all are slow, going round does no harm."""
 
     def __init__(self, urls: Sequence[str]) -> None:
         self._lock = threading.Lock()
         self._urls = list(urls)
-        self._late = 0.0
 
     def in_order(self) -> list[str]:
         return self._urls
@@ -106,12 +118,3 @@ class Rotation:
         with self._lock:
             if url == self._urls[0]:
                 self._urls = [*self._urls[1:], url]
-                self._late = 0
-
-    def answered(self, url: str, seconds: float) -> None:
-        with self._lock:
-            if url == self._urls[0]:
-                change = 1 if seconds > _LATE_SECONDS else -_FORGIVEN_PER_PROMPT_ANSWER
-                self._late = max(0, self._late + change)
-        if self._late >= _LATE_ANSWERS_BORNE:
-            self.leave(url)
