@@ -69,6 +69,7 @@ final class PartsBuilder {
     for (FeatureRef ref : draft.refs()) {
       calendarOf.add(calendars.computeIfAbsent(daysOf(ref, role.ago()), _ -> calendars.size()));
     }
+    String spec = PlanPart.specOf(detail, draft.refs());
     return new PlanPart(
         role.keyColumns(),
         role.link(),
@@ -77,7 +78,8 @@ final class PartsBuilder {
         List.copyOf(calendarOf),
         List.copyOf(draft.refs()),
         draft.places().stream().mapToInt(i -> i).toArray(),
-        PlanPart.specOf(detail, draft.refs()));
+        spec,
+        PlanPart.digestOf(spec));
   }
 
   private FeatureDays daysOf(FeatureRef ref, Ago ago) {

@@ -4,6 +4,8 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.views.FeatureDays;
 import dev.furrow.core.Ago;
 import dev.furrow.core.FeatureRef;
+import dev.furrow.catalog.Sha256;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param refs all plain
  * @param places for each of those, its place among the plan's values
  * @param spec the text from which any node compiles it; see {@link #compile}
+ * @param digest {@link #digestOf of} the spec
  */
 public record PlanPart(
     List<String> keyColumns,
@@ -28,7 +31,11 @@ public record PlanPart(
     List<Integer> calendarOf,
     List<FeatureRef> refs,
     int[] places,
-    String spec) {
+    String spec,
+    String digest) {
+  private static final String DIGEST_MARK = "#";
+  private static final int DIGEST_DIGITS = 32;
+
   /** A value of an earlier part. */
   public record Link(FeatureRef feature, int part, int column) {}
 
@@ -48,6 +55,15 @@ public record PlanPart(
     return refs.stream()
         .map(FeatureRef::toString)
         .collect(Collectors.joining(",", detail + ",", ""));
+  }
+
+  /** A short name for a spec, which no other has. */
+  public static String digestOf(String spec) {
+    return DIGEST_MARK + Sha256.hex(spec.getBytes(StandardCharsets.UTF_8)).substring(0, DIGEST_DIGITS);
+  }
+
+  public static boolean isDigest(String specOrDigest) {
+    return specOrDigest.startsWith(DIGEST_MARK);
   }
 
   /** The plan of a part, which has no parts itself. */

@@ -74,6 +74,7 @@ import dev.furrow.server.monitors.Monitors;
 import dev.furrow.server.node.Annex;
 import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.server.node.ChangeRate;
+import dev.furrow.server.node.GatheringInstant;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.promotion.AliasRoutes;
@@ -147,6 +148,7 @@ final class Node implements AutoCloseable {
   private final PrometheusMeterRegistry metrics;
   private final Accounts accounts;
   private final ShardCalls calls;
+  private final GatheringInstant gathering;
   private final Submissions changes;
   private final Annex annex;
   private final LargeBodies largeBodies;
@@ -216,6 +218,7 @@ final class Node implements AutoCloseable {
     }
     accounts = new Accounts(metrics);
     calls = new ShardCalls(self, transport, timeline, shards, workers, accounts);
+    gathering = new GatheringInstant(timeline, System::nanoTime);
     changes = new Submissions(timeline, new ChangeRate(System::nanoTime));
     annex = new Annex(timeline, shards, calls, workers);
     own(new AnnexMover(transport, timeline, shards, annex));
@@ -298,7 +301,7 @@ final class Node implements AutoCloseable {
   private Runnable addServices(DailyUpkeep daily) {
     Evaluators evaluators = new Evaluators(workers, metrics);
     own(new CacheWarming(timeline, shards, evaluators));
-    Gatherer gatherer = new Gatherer(timeline, shards, calls, workers, evaluators);
+    Gatherer gatherer = new Gatherer(timeline, shards, calls, workers, evaluators, gathering, metrics);
     Models models = own(new Models(transport, timeline, shards, calls, workers, metrics));
     RequestLogs logs = own(new RequestLogs(self, dataFolder, timeline, shards, metrics));
     Disclosures disclosures = new DisclosureLog(timeline, logs.disclosures());
@@ -386,7 +389,7 @@ final class Node implements AutoCloseable {
 
   private KafkaIngest addIngest(
       DailyUpkeep daily, Disclosures disclosures, BooleanSupplier hasServed) {
-    Propagation propagation = new Propagation(self.name(), transport, timeline, shards);
+    Propagation propagation = new Propagation(self.name(), transport, timeline, shards, gathering);
     KafkaIngest kafka =
         serve(
             new KafkaIngest(

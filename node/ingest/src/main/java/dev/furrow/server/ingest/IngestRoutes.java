@@ -258,7 +258,7 @@ public final class IngestRoutes implements RouteGroup {
         spread.remove(table.id());
       }
     }
-    propagation.await(writes.keySet(), shownAt);
+    propagation.await(table.id(), writes.keySet(), shownAt);
     String warning =
         receipt.hiddenRows() == 0
             ? null
@@ -325,7 +325,7 @@ public final class IngestRoutes implements RouteGroup {
       topicHeartbeats.accept(table, beat);
       return new HeartbeatReply(timeline.time(), null);
     }
-    return awaitHeartbeat(
+    return awaitHeartbeat(table,
         markShards(table, List.of(stream.mark(beat.slot(), beat.time())), Set.of()));
   }
 
@@ -333,7 +333,7 @@ public final class IngestRoutes implements RouteGroup {
    * A shard that takes no writes must not hold up the producer's next heartbeat, or all the others
    * would go stale with it. To miss one only leaves that shard's watermark behind.
    */
-  private HeartbeatReply awaitHeartbeat(Map<Integer, CompletableFuture<Receipt>> writes) {
+  private HeartbeatReply awaitHeartbeat(Table table, Map<Integer, CompletableFuture<Receipt>> writes) {
     long patientUntil = timeline.now() + Times.of(HEARTBEAT_PATIENCE);
     Propagation.awaitAtMost(HEARTBEAT_PATIENCE, writes.values());
     List<Integer> missed =
@@ -349,7 +349,7 @@ public final class IngestRoutes implements RouteGroup {
     }
     RegistryContact.await(timeline, writes.values(), patientUntil);
     long acceptedAt = ShardWrites.await(timeline, writes.values()).acceptedAt();
-    propagation.await(writes.keySet(), acceptedAt);
+    propagation.await(table.id(), writes.keySet(), acceptedAt);
     return new HeartbeatReply(acceptedAt, warning);
   }
 

@@ -8,6 +8,7 @@ import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.node.Addresses;
+import dev.furrow.server.node.GatheringInstant;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,8 +39,10 @@ public final class Propagation {
   private final String self;
   private final Timeline timeline;
   private final Shards allShards;
+  private final GatheringInstant gathering;
 
-  public Propagation(String self, Transport transport, Timeline timeline, Shards allShards) {
+  public Propagation(String self, Transport transport, Timeline timeline, Shards allShards, GatheringInstant gathering) {
+    this.gathering = gathering;
     this.self = self;
     this.transport = transport;
     this.timeline = timeline;
@@ -47,11 +50,21 @@ public final class Propagation {
     transport.on(MessageType.AWAIT_WRITE, (_, body) -> awaitHere(new Bytes.Reader(body)));
   }
 
+  /** For a change of the catalog. */
   public void awaitAll(long acceptedAt) {
     await(timeline.shardMap().ids(), acceptedAt);
   }
 
-  public void await(Collection<Integer> shards, long acceptedAt) {
+  /** For a write to a table, of its rows or its watermark. */
+  public void await(int tableId, Collection<Integer> shards, long acceptedAt) {
+    await(shards, acceptedAt);
+    Duration hold = gathering.holdAfterWriting(tableId);
+    if (hold.isPositive()) {
+      awaitAtMost(hold, List.of(new CompletableFuture<>()));
+    }
+  }
+
+  private void await(Collection<Integer> shards, long acceptedAt) {
     Catalog catalog = timeline.catalog();
     Set<String> live = timeline.liveNodes();
     Map<String, Bytes.Writer> questions = new HashMap<>();

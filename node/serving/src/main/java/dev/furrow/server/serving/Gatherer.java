@@ -1,6 +1,9 @@
 package dev.furrow.server.serving;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.server.node.GatheringInstant;
+import io.micrometer.core.instrument.MeterRegistry;
 import dev.furrow.catalog.models.Staleness;
 import dev.furrow.core.CompositeKey;
 import dev.furrow.core.Entities;
@@ -86,36 +89,41 @@ public final class Gatherer {
   private static final long SHORT_TEXT_BYTES = 32 << 10;
 
   private static final Duration ROOM_WAIT = Duration.ofSeconds(5);
-  private static final Duration CATCH_UP_WAIT = Duration.ofMillis(50);
+  private static final Duration SUBJECT_WAIT = Duration.ofMillis(50);
 
   private final Timeline timeline;
   private final Shards shards;
   private final Evaluators evaluators;
+  private final GatheringInstant instants;
   private final PartReader reader;
   private final LaggingParts lagging = new LaggingParts();
   private final Room longTexts =
       new Room(Runtime.getRuntime().maxMemory() / 16, "requests with long texts are under way");
 
   public Gatherer(
-      Timeline timeline, Shards shards, ShardCalls calls, Workers workers, Evaluators evaluators) {
+      Timeline timeline, Shards shards, ShardCalls calls, Workers workers, Evaluators evaluators, GatheringInstant instants, MeterRegistry metrics) {
     this.timeline = timeline;
     this.shards = shards;
     this.evaluators = evaluators;
-    reader = new PartReader(timeline, shards, calls, workers, evaluators);
+    this.instants = instants;
+    reader = new PartReader(timeline, shards, calls, workers, evaluators, metrics);
+  }
+
+  /** The instant at which a live score of this version should read. */
+  long instantFor(ModelVersion version) {
+    return instants.of(version);
   }
 
   /**
-   * Completes once the subject's copy has the newest instant that this node has heard of, or after
-   * a short wait. A write waits only for its own shards, and its writer expects the next read to
-   * see it.
+   * Completes with the wanted instant once the subject's copy has it, or after a short wait with
+   * that copy's newest. Its own will not do at once, since a write waits only for its own shards.
    */
-  CompletableFuture<?> caughtUp(EntityKey subject, ShardStore store) {
-    long newest = timeline.time();
-    return store.readableAt() >= newest
-        ? CompletableFuture.completedFuture(store)
+  CompletableFuture<Long> reach(long wanted, EntityKey subject, ShardStore store) {
+    return store.readableAt() >= wanted
+        ? CompletableFuture.completedFuture(wanted)
         : shards
-            .awaitReadable(timeline.shardMap().shardOf(subject), newest, CATCH_UP_WAIT)
-            .exceptionally(_ -> store);
+            .awaitReadable(timeline.shardMap().shardOf(subject), wanted, SUBJECT_WAIT)
+            .handle((_, _) -> Math.min(wanted, store.readableAt()));
   }
 
   /**

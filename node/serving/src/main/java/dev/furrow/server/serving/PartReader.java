@@ -22,7 +22,13 @@ import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import dev.furrow.core.Level;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +90,14 @@ final class PartReader {
     static final Answer GONE = new Answer(Gathered.gone(), Feeds.Lag.NONE, 0);
   }
 
+  /** All that the answer to a live score's lookup depends on, besides its instant. */
+  private record Subject(String digest, Lookup lookup, long allowance, long toleratedLag) {}
+
+  private static final long SHARED_BYTES_PER_TICK = Runtime.getRuntime().maxMemory() / 512;
+
+  /** The reply to a digest whose spec this node does not know. Any other has an answer. */
+  private static final byte[] SEND_THE_SPEC = {};
+
   static final long ANY_LAG = Long.MAX_VALUE;
 
   /** So that a shard with few of the keys has room for a few long texts. */
@@ -98,10 +112,21 @@ final class PartReader {
   private final Evaluators evaluators;
   private final ShardCall<byte[], byte[]> promptly;
   private final ShardCall<byte[], byte[]> inBackground;
+  private final SharedAnswers evaluated;
+  private final SharedAnswers asked;
+  private final Counter evaluations;
+  private final Counter callsMade;
+
+  /** By their specs' digests. */
   private final Cache<String, FedPlan> plans = PlanCaches.create(FedPlan::plan);
 
   PartReader(
-      Timeline timeline, Shards shards, ShardCalls calls, Workers workers, Evaluators evaluators) {
+      Timeline timeline, Shards shards, ShardCalls calls, Workers workers, Evaluators evaluators, MeterRegistry metrics) {
+    // Apart, or two copies that ask each other could each wait for its own call.
+    evaluated = new SharedAnswers(timeline, SHARED_BYTES_PER_TICK);
+    asked = new SharedAnswers(timeline, SHARED_BYTES_PER_TICK);
+    evaluations = metrics.counter("furrow.part.evaluations");
+    callsMade = metrics.counter("furrow.part.calls");
     this.timeline = timeline;
     this.shards = shards;
     this.workers = workers;
@@ -123,29 +148,79 @@ final class PartReader {
       List<Lookup> lookups,
       Ticket ticket,
       boolean mayEvaluate) {
-    if (mayEvaluate
-        && lookups.size() == 1
-        && shards.local(shard) instanceof ShardStore store
-        && store.readableAt() >= order.instant()
-        && plans.getIfPresent(part.spec()) instanceof FedPlan compiled) {
-      return evaluateHere(part.spec(), compiled, store, order, lookups.getFirst(), ticket)
-          .thenApply(List::of);
+    if (order.kind().isBulk()) {
+      byte[] message = encode(part.spec(), order, lookups);
+      return ticket
+          .call(() -> inBackground.on(shard, order.instant(), message))
+          .thenApply(PartReader::decode);
     }
-    Bytes.Writer out = new Bytes.Writer(part.spec().length() + 128).string(part.spec());
+    Lookup lookup = lookups.getFirst();
+    CompletableFuture<Answer> answer =
+        mayEvaluate
+                && shards.local(shard) instanceof ShardStore store
+                && store.readableAt() >= order.instant()
+                && plans.getIfPresent(part.digest()) instanceof FedPlan compiled
+            ? answerHere(part.digest(), compiled, store, order, lookup, ticket)
+            : shared(asked, part.digest(), order, lookup, ticket, () -> ask(part, shard, order, lookup, ticket));
+    return answer.thenApply(List::of);
+  }
+
+  private CompletableFuture<Answer> shared(
+      SharedAnswers answers,
+      String digest,
+      Order order,
+      Lookup lookup,
+      Ticket ticket,
+      Supplier<CompletableFuture<Answer>> find) {
+    if (order.kind() != Kind.SCORE) {
+      return find.get();
+    }
+    return answers.get(
+        order.instant(),
+        new Subject(digest, lookup, order.allowance(), order.toleratedLag()),
+        ticket.team(),
+        find,
+        evaluators.threadsForForwarded(ticket));
+  }
+
+  private CompletableFuture<Answer> ask(
+      PlanPart part, int shard, Order order, Lookup lookup, Ticket ticket) {
+    Function<String, CompletableFuture<byte[]>> naming =
+        plan -> {
+          callsMade.increment();
+          byte[] message = encode(plan, order, List.of(lookup));
+          return ticket.call(() -> promptly.on(shard, order.instant(), message));
+        };
+    boolean knowsDigests = timeline.catalog().cluster().level().isAtLeast(Level.V0_6);
+    return naming
+        .apply(knowsDigests ? part.digest() : part.spec())
+        .thenCompose(
+            reply ->
+                Arrays.equals(reply, SEND_THE_SPEC)
+                    ? naming.apply(part.spec())
+                    : CompletableFuture.completedFuture(reply))
+        .thenApply(reply -> decode(reply).getFirst());
+  }
+
+  private static byte[] encode(String specOrDigest, Order order, List<Lookup> lookups) {
+    Bytes.Writer out = new Bytes.Writer(specOrDigest.length() + 128).string(specOrDigest);
     out.string(order.kind().name()).int64(order.instant()).varint(order.allowance());
     out.sized(order.draft().encode()).varint(lookups.size());
     lookups.forEach(one -> out.sized(one.key().bytes()).int64(one.eventTime()).int64(one.asOf()));
     if (order.toleratedLag() != ANY_LAG) {
       out.varint(order.toleratedLag()); // Last, where a node of 0.5.0 overlooks it.
     }
-    ShardCall<byte[], byte[]> call = order.kind().isBulk() ? inBackground : promptly;
-    return ticket
-        .call(() -> call.on(shard, order.instant(), out.toArray()))
-        .thenApply(PartReader::decode);
+    return out.toArray();
+  }
+
+  private CompletableFuture<Answer> answerHere(
+      String digest, FedPlan part, ShardStore store, Order order, Lookup lookup, Ticket ticket) {
+    return shared(
+        evaluated, digest, order, lookup, ticket, () -> evaluateHere(digest, part, store, order, lookup, ticket));
   }
 
   private CompletableFuture<Answer> evaluateHere(
-      String spec, FedPlan part, ShardStore store, Order order, Lookup lookup, Ticket ticket) {
+      String digest, FedPlan part, ShardStore store, Order order, Lookup lookup, Ticket ticket) {
     Catalog catalog = timeline.catalog();
     Feeds.Lag lag =
         order.kind() == Kind.SCORE
@@ -154,13 +229,14 @@ final class PartReader {
     if (lag != null && order.isRefusedFor(lag)) {
       return CompletableFuture.completedFuture(new Answer(new byte[0], lag, 0));
     }
+    evaluations.increment();
     return evaluators.hereIfQuick(
         ticket,
         evaluator ->
             evaluator.prefetch(
                 part.plan(), catalog, store, lookup.key(), lookup.eventTime(), lookup.asOf()),
         evaluator -> evaluate(evaluator, catalog, part, store, order, lookup, lag),
-        order.kind() == Kind.SCORE ? () -> List.of(spec, lookup.key()) : null);
+        order.kind() == Kind.SCORE ? () -> List.of(digest, lookup.key()) : null);
   }
 
   private static List<Answer> decode(byte[] body) {
@@ -187,12 +263,18 @@ final class PartReader {
     Call call = new Call(store, body);
     Lookup lookup = call.nextLookup();
     Order order = call.in.remaining() > 0 ? call.order.tolerating(call.in.varint()) : call.order;
+    boolean hasSpec = !PlanPart.isDigest(call.specOrDigest);
+    String digest = hasSpec ? PlanPart.digestOf(call.specOrDigest) : call.specOrDigest;
+    FedPlan known = plans.getIfPresent(digest);
+    if (known == null && !hasSpec) {
+      return CompletableFuture.completedFuture(SEND_THE_SPEC);
+    }
     CompletableFuture<FedPlan> part =
-        plans.getIfPresent(call.spec) instanceof FedPlan known
+        known != null
             ? CompletableFuture.completedFuture(known)
             : workers.interactive().run(ticket, call::compiled);
     return part.thenComposeAsync(
-            compiled -> evaluateHere(call.spec, compiled, store, order, lookup, ticket),
+            compiled -> answerHere(digest, compiled, store, order, lookup, ticket),
             evaluators.threadsForForwarded(ticket))
         .thenApply(answer -> call.write(answer).toArray());
   }
@@ -217,7 +299,7 @@ final class PartReader {
     final Bytes.Writer out = new Bytes.Writer();
     private final ShardStore store;
     private final Bytes.Reader in;
-    private final String spec;
+    private final String specOrDigest;
     private final Order order;
     private Catalog catalog = timeline.catalog();
     private long valueBytes;
@@ -225,7 +307,7 @@ final class PartReader {
     Call(ShardStore store, byte[] body) {
       this.store = store;
       in = new Bytes.Reader(body);
-      spec = in.string();
+      specOrDigest = in.string();
       order =
           new Order(
               Kind.valueOf(in.string()), in.int64(), in.varint(), DraftViews.decode(in.sized()));
@@ -238,7 +320,7 @@ final class PartReader {
     /** May take long. */
     FedPlan compiled() {
       catalog = order.draft().over(catalog);
-      return compile(catalog, spec, order.draft());
+      return compile(catalog, specOrDigest, order.draft());
     }
 
     Lookup nextLookup() {
@@ -271,7 +353,7 @@ final class PartReader {
 
   private FedPlan compile(Catalog catalog, String spec, DraftViews draft) {
     return plans.get(
-        draft.digest().isEmpty() ? spec : draft.digest() + spec,
+        draft.digest() + PlanPart.digestOf(spec),
         _ -> new FedPlan(catalog, PlanPart.compile(catalog, spec)));
   }
 

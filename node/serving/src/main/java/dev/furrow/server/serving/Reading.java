@@ -216,7 +216,7 @@ public final class Reading implements RouteGroup {
     return query.asOf() != Times.NEVER || ask.asOf() >= timeline.time()
         ? gatherAndAnswer(read, ask, ticket)
         : gatherer
-            .caughtUp(query.entity(), store)
+            .reach(timeline.time(), query.entity(), store)
             .thenComposeAsync(
                 _ -> gatherAndAnswer(read, choose(store, order), ticket),
                 evaluators.threadsForForwarded(ticket));

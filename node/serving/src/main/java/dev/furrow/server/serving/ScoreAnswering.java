@@ -83,32 +83,43 @@ final class ScoreAnswering {
     long moved =
         model == null || model.moves().isEmpty() ? 0 : model.moves().getLast().acceptedAt();
     if (moved <= store.readableAt() || question.request().isReplay()) {
-      return answer(store, question, ticket, question.request().isReplay());
+      return answer(store, question, ticket, question.sharedInstant());
     }
     // The old model would be within P7, but whoever just moved the alias expects the new one.
     return shards
         .awaitReadable(shard, moved, ALIAS_WAIT)
         .exceptionally(_ -> store)
         .thenComposeAsync(
-            current -> answer(current, question, ticket, false),
+            current -> answer(current, question, ticket, question.sharedInstant()),
             task -> workers.interactive().execute(ticket, task));
   }
 
   /**
-   * @param isCaughtUp whether a model with parts has no need to wait for {@link Gatherer#caughtUp}
+   * @param fixed the instant of a live score, or {@link Times#NEVER} if it is yet to be chosen
    */
   private CompletableFuture<byte[]> answer(
-      ShardStore store, Question question, Ticket ticket, boolean isCaughtUp) {
+      ShardStore store, Question question, Ticket ticket, long fixed) {
     ticket.check();
     long asOf =
-        Instants.toRead(timeline, store, question.request().asOf(), question.sharedInstant());
+        Instants.toRead(timeline, store, question.request().asOf(), fixed);
     Catalog catalog = timeline.catalog();
     Function<Holder, CompletableFuture<byte[]>> answerBy =
         holder -> {
           ticket.alsoCharge(holder.account());
+          boolean hasParts = holder.loaded().plan().hasParts();
+          long wanted =
+              hasParts && fixed == Times.NEVER && !question.request().isReplay()
+                  ? gatherer.instantFor(holder.version())
+                  : asOf;
+          if (wanted != asOf) {
+            return evaluators.after(
+                gatherer.reach(wanted, question.request().entity(), store),
+                ticket,
+                instant -> answer(store, question, ticket, instant));
+          }
           Assessment assessment = Assessment.of(timeline, catalog, store, question, asOf, holder);
-          return holder.loaded().plan().hasParts()
-              ? gatherAndAssess(assessment, holder, ticket, isCaughtUp)
+          return hasParts
+              ? gatherAndAssess(assessment, holder, ticket)
               : assess(assessment, holder, ticket);
         };
     if (holders.find(catalog, question, asOf) instanceof Holder holder) {
@@ -144,15 +155,7 @@ final class ScoreAnswering {
   }
 
   private CompletableFuture<byte[]> gatherAndAssess(
-      Assessment assessment, Holder holder, Ticket ticket, boolean isCaughtUp) {
-    Question question = assessment.question();
-    ShardStore store = assessment.store();
-    if (!isCaughtUp && assessment.asOf() < timeline.time()) {
-      return evaluators.after(
-          gatherer.caughtUp(question.request().entity(), store),
-          ticket,
-          _ -> answer(store, question, ticket, true));
-    }
+      Assessment assessment, Holder holder, Ticket ticket) {
     // Other nodes would spend on its parts the time that the stream needs to catch up.
     if (assessment.staleOnEveryNode() instanceof FurrowException stale) {
       return refuse(assessment, stale);

@@ -19,6 +19,9 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import dev.furrow.client.Body;
+import dev.furrow.client.Request;
+import java.net.URI;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -62,6 +65,12 @@ class SeveralEntitiesTest {
     cards = new Cards(client);
     owner.apply(Cards.DEFINITIONS);
     owner.promote("fraud", Cards.MANIFEST);
+    owner.promote(
+        "side",
+        """
+        features: [{name: f0, ref: "card@v1:sum"}, {name: f1, ref: "shop@v1:sum"}]
+        model: {kind: external}
+        """);
     Random random = new Random(37);
     for (int round = 0; round < 30; round++) {
       cards.write(random);
@@ -113,6 +122,44 @@ class SeveralEntitiesTest {
       assertThat(replay.score()).isEqualTo(one.answer().score());
     }
     assertThat(SERVED).anyMatch(one -> !expected(one).contains(null));
+  }
+
+  @Test
+  void aWritersNextScoreSeesItsRowOfAnotherEntity() {
+    for (int sales = 1; sales <= 20; sales++) {
+      String at = Times.format(Times.wallClock() - Times.MINUTE);
+      Object sale = Map.of("id", "own" + sales, "at", at, "merchant_id", 500, "amount", 1, "kind", "k0");
+      client.write("by_shop", Body.json(sale));
+
+      assertThat(scoreOnTheSide(sales, 500).features().get("f1").asLong()).isEqualTo(sales);
+    }
+  }
+
+  @Test
+  void aBusyMerchantIsEvaluatedOnceATickAndAskedForOnceByEachNode() {
+    scoreOnTheSide(0, 501);
+    double evaluations = metric("furrow_part_evaluations_total");
+    double calls = metric("furrow_part_calls_total");
+
+    long ticks =
+        IntStream.range(0, 300).mapToLong(card -> scoreOnTheSide(card, 501).asOf()).distinct().count();
+
+    // A node that hears two ticks at once shares nothing at the first.
+    assertThat(metric("furrow_part_evaluations_total") - evaluations).isBetween(1.0, 2.0 * ticks);
+    assertThat(metric("furrow_part_calls_total") - calls).isBetween(1.0, 4.0 * ticks);
+  }
+
+  /** With a model of its own, since other tests count the decisions of `fraud`. */
+  private static Score scoreOnTheSide(int card, int merchant) {
+    return client.score(request("side", card, merchant));
+  }
+
+  private static double metric(String name) {
+    return CLUSTER.nodes().urls().stream()
+        .flatMap(url -> client.send(Request.get("/metrics").onlyTo(URI.create(url))).text().lines())
+        .filter(line -> line.startsWith(name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .sum();
   }
 
   @Test

@@ -186,7 +186,7 @@ public final class RejectRoutes implements RouteGroup, AutoCloseable {
               decoder,
               body.overwrite() ? OnConflict.OVERWRITE : OnConflict.KEEP_STORED,
               askedAt);
-      propagation.awaitAll(outcome.acceptedAt());
+      propagation.await(table.id(), timeline.shardMap().ids(), outcome.acceptedAt());
       return outcome;
     }
   }
@@ -200,7 +200,7 @@ public final class RejectRoutes implements RouteGroup, AutoCloseable {
     Command.Note note = new Command.Note("discard_rejects", table.name(), detail, body.reason());
     long askedAt = audit(request, entity == null ? "" : " " + entity.hash(), note);
     RejectDiscard.Outcome outcome = discard.run(table, entity, request.actor(), askedAt);
-    propagation.awaitAll(outcome.acceptedAt());
+    propagation.await(table.id(), timeline.shardMap().ids(), outcome.acceptedAt());
     return outcome;
   }
 
