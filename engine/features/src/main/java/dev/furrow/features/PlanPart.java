@@ -1,10 +1,10 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.views.FeatureDays;
 import dev.furrow.core.Ago;
 import dev.furrow.core.FeatureRef;
-import dev.furrow.catalog.Sha256;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -59,7 +59,8 @@ public record PlanPart(
 
   /** A short name for a spec, which no other has. */
   public static String digestOf(String spec) {
-    return DIGEST_MARK + Sha256.hex(spec.getBytes(StandardCharsets.UTF_8)).substring(0, DIGEST_DIGITS);
+    return DIGEST_MARK
+        + Sha256.hex(spec.getBytes(StandardCharsets.UTF_8)).substring(0, DIGEST_DIGITS);
   }
 
   public static boolean isDigest(String specOrDigest) {

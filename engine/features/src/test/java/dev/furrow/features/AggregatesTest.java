@@ -227,25 +227,28 @@ class AggregatesTest {
             "approx_percentile, of: days, p: 0.5",
             "sum, of: days, newest: 5",
             "sum, of: days + 1",
-            "percentile, of: days, p: 0.5");
+            "percentile, of: 'days * 1000000000000', p: 0.5"); // Too many bytes for a record.
     shard.stream(
         "events",
         IntStream.range(0, 3000)
             .mapToObj(i -> event(i, START - i * MINUTE, "'type': 't" + i % 3 + "', 'days': " + i))
             .collect(joining("\n")));
     shard.summarise();
-    assertThat(read(plan)).containsExactly("49", "t0", "198", "1496", "10", "4501500", "1499");
+    assertThat(read(plan))
+        .containsExactly("49", "t0", "198", "1496", "10", "4501500", "1499000000000000");
     assertThat(summarisedAlone(plan)).containsExactly(1L, 1L, 1L, 1L, 1L, 1L, 0L);
     assertThat(summarisedScans(plan)).isOne();
 
     stream(3, START - 3 * MINUTE, "'type': 't2', 'days': 203");
 
-    assertThat(read(plan)).containsExactly("49", "t2", "198", "1496", "210", "4501700", "1499");
+    assertThat(read(plan))
+        .containsExactly("49", "t2", "198", "1496", "210", "4501700", "1499000000000000");
     assertThat(summarisedAlone(plan)).containsExactly(1L, 1L, 1L, 1L, 1L, 1L, 0L);
 
     stream(3, START - 3 * MINUTE, "'_deleted': true");
 
-    assertThat(read(plan)).containsExactly("50", "t1", "198", "1496", "12", "4501496", "1500");
+    assertThat(read(plan))
+        .containsExactly("50", "t1", "198", "1496", "12", "4501496", "1500000000000000");
     assertThat(summarisedAlone(plan)).containsExactly(1L, 1L, 0L, 1L, 0L, 1L, 0L);
   }
 

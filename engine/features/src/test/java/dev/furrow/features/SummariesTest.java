@@ -93,6 +93,33 @@ class SummariesTest {
   }
 
   @Test
+  void keepsSetsOfThousandsOfValuesAsFarAsTheRecordHasRoom() {
+    List<String> names = IntStream.range(0, 6).mapToObj(i -> "median" + i).toList();
+    shard.define(
+        "views: [{name: wide, version: 1, team: cards, source: events, features: {%s%s}}]"
+            .formatted(
+                "kinds: {agg: count_distinct, of: amount, window: 30d},",
+                names.stream()
+                    .map(
+                        name ->
+                            "%s: {agg: percentile, p: 0.5, of: amount + %s, window: 30d}"
+                                .formatted(name, name.substring(6)))
+                    .collect(joining(","))));
+    shard.buildCheckpoints();
+    shard.summarise();
+
+    List<Boolean> areKept = new ArrayList<>();
+    for (String name : Stream.concat(Stream.of("kinds"), names.stream()).toList()) {
+      plan = shard.plan("wide@v1:" + name);
+      areKept.add(isSummarised());
+    }
+
+    // Each median's 3,000 values take 6 KB.
+    assertThat(areKept.getFirst()).isTrue();
+    assertThat(areKept.stream().skip(1).filter(kept -> kept)).hasSize(2);
+  }
+
+  @Test
   void outlivesLateRepeatedAndCorrectedEvents() {
     shard.stream("events", event(-1, START - 3 * DAY + 1, 5));
     shard.stream("events", event(400, timeOf(400), 400));

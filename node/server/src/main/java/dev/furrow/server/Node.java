@@ -301,7 +301,8 @@ final class Node implements AutoCloseable {
   private Runnable addServices(DailyUpkeep daily) {
     Evaluators evaluators = new Evaluators(workers, metrics);
     own(new CacheWarming(timeline, shards, evaluators));
-    Gatherer gatherer = new Gatherer(timeline, shards, calls, workers, evaluators, gathering, metrics);
+    Gatherer gatherer =
+        new Gatherer(timeline, shards, calls, workers, evaluators, gathering, metrics);
     Models models = own(new Models(transport, timeline, shards, calls, workers, metrics));
     RequestLogs logs = own(new RequestLogs(self, dataFolder, timeline, shards, metrics));
     Disclosures disclosures = new DisclosureLog(timeline, logs.disclosures());

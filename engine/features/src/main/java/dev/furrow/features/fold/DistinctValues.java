@@ -112,7 +112,8 @@ final class DistinctValues extends Accumulator {
             .sorted()
             .toList(),
         tail);
-    if (tail.size() - start > MAX_SAVED_BYTES) {
+    int bytes = tail.size() - start;
+    if (bytes > MAX_SAVED_BYTES || !fold.admitsSet(large.length, bytes)) {
       tail.truncate(start);
       return TOO_LARGE;
     }

@@ -49,7 +49,7 @@ public final class Fold {
 
   private long foldedTextBytes;
   private LongUnaryOperator savedPlaces = LongUnaryOperator.identity();
-  private int maxSetSize = Integer.MAX_VALUE;
+  private @Nullable LargeSets largeSets;
   private boolean mayWidenSets = true;
   private boolean isUndecided;
   private @Nullable Passes passes;
@@ -198,11 +198,10 @@ public final class Fold {
    * Prepares a new fold for saving its results apart from its slices.
    *
    * @param places gives the place that a row will have
-   * @param largestSet larger ones are dropped
    */
-  void saveFor(LongUnaryOperator places, int largestSet) {
+  void saveFor(LongUnaryOperator places, LargeSets ration) {
     savedPlaces = places;
-    maxSetSize = largestSet;
+    largeSets = ration;
     keepSetsNarrow();
   }
 
@@ -216,7 +215,12 @@ public final class Fold {
   }
 
   boolean dropsLargeSets() {
-    return maxSetSize < Integer.MAX_VALUE;
+    return largeSets != null;
+  }
+
+  /** Whether a set that was just saved in so many bytes may stay. */
+  boolean admitsSet(int values, int bytes) {
+    return largeSets == null || largeSets.admit(values, bytes);
   }
 
   /** Throws {@link FoldAllowance.Exceeded} if the sets are too large to hold. */
@@ -486,7 +490,8 @@ public final class Fold {
       inWindow = Stream.generate(Selection::new).limit(windows).toArray(Selection[]::new);
     }
     while (sets.size() < plan.setCount()) {
-      sets.add(new ValueSet(allowance, maxSetSize, mayWidenSets));
+      int most = dropsLargeSets() ? LargeSets.MOST_VALUES : Integer.MAX_VALUE;
+      sets.add(new ValueSet(allowance, most, mayWidenSets));
     }
   }
 

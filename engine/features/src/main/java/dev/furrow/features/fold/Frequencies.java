@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * have no code. Each list follows its length, and each value is followed by its count.
  */
 public final class Frequencies extends Partial {
-  /** With more values, a page would be large beside its rows and save little. */
-  private static final int MAX_SAVED_VALUES = 512;
-
   private static final int MAX_SAVED_BYTES = 16 << 10;
 
   /**
@@ -141,8 +138,16 @@ public final class Frequencies extends Partial {
     counts.add(keyOf(text), count);
   }
 
+  /** A summary has room for more values than a checkpoint. */
+  @Override
+  boolean maySaveMoreThanACheckpoint() {
+    return fold.dropsLargeSets() && !isDropped();
+  }
+
   private void dropIfUseless() {
-    if (fold.partials().areOnlySaved() && counts.countWaiting() > MAX_SAVED_VALUES) {
+    // With more than the usual, a checkpoint would be large beside its rows and save little.
+    int most = fold.dropsLargeSets() ? LargeSets.MOST_VALUES : LargeSets.USUAL_VALUES;
+    if (fold.partials().areOnlySaved() && counts.countWaiting() > most) {
       drop();
     }
   }
@@ -187,7 +192,8 @@ public final class Frequencies extends Partial {
       Page.saveText(textOf(counts.key(number)), tail);
       tail.varint(counts.count(number));
     }
-    return tail.size() - start <= MAX_SAVED_BYTES;
+    int bytes = tail.size() - start;
+    return bytes <= MAX_SAVED_BYTES && fold.admitsSet(coded.length + texts.length, bytes);
   }
 
   private int[] numbersOf(boolean areUncoded) {

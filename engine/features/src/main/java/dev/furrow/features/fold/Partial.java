@@ -26,6 +26,11 @@ abstract sealed class Partial permits DistinctSketch, Frequencies, Histogram, Ch
   /** See {@link Accumulator#mergeWithout}. */
   abstract boolean mergeWithout(Partial lost, Buffer.Cursor saved);
 
+  /** If so, it takes the rows of a checkpoint that found it too large, and is not dropped. */
+  boolean maySaveMoreThanACheckpoint() {
+    return false;
+  }
+
   /** Tells the places of the rows that what it saves refers to. */
   void forEachNamedRow(LongConsumer places) {}
 

@@ -69,7 +69,9 @@ final class PartialMeasure extends Accumulator {
   @Override
   boolean isSaved(Fold fold, Pages pages, PackedSlots steps, int run) {
     for (int step = steps.first(run); step < steps.end(run); step += PackedSlots.STRIDE) {
-      if (pages.word(steps, step) == TOO_LARGE && !fold.partials().areOnlySaved()) {
+      if (pages.word(steps, step) == TOO_LARGE
+          && (!fold.partials().areOnlySaved()
+              || fold.partials().at(steps.cell(step)).maySaveMoreThanACheckpoint())) {
         return false;
       }
     }

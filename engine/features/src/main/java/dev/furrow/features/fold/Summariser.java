@@ -15,14 +15,12 @@ public final class Summariser {
   /** An entity with longer edges than this reads less from its runs, with their checkpoints. */
   private static final int MAX_KEPT_ROWS = 16 << 10;
 
-  /** Every model reads the whole record, so one that needs a larger set does without it. */
-  private static final int MAX_SET_SIZE = 512;
-
   private final SummaryPlan plan;
   private final List<TimeRange> serves;
   private final SummaryWriter writer;
   private final Fold fold = new Fold();
   private final KeptRows kept = new KeptRows(fold);
+  private final LargeSets largeSets = new LargeSets();
   private final Page page = new Page();
   private final Buffer notes = new Buffer();
 
@@ -30,7 +28,7 @@ public final class Summariser {
     this.plan = plan;
     this.serves = serves;
     this.writer = writer;
-    fold.saveFor(kept::rankOf, MAX_SET_SIZE);
+    fold.saveFor(kept::rankOf, largeSets);
   }
 
   /**
@@ -96,6 +94,7 @@ public final class Summariser {
 
   private void writeNotes() {
     notes.truncate(0);
+    largeSets.beginRecord();
     notes.claim(Integer.BYTES * plan.pages().size());
     for (int number = 0; number < plan.pages().size(); number++) {
       notes.overwrite(Integer.BYTES * number, notes.size(), Integer.BYTES);

@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The measures that a table's summaries should hold, ready to be computed. */
 public final class SummaryPlan {
-  /** With fewer rows than these, a record would be large beside them and save little. */
-  private static final int LEAST_ROWS = 512;
+  /**
+   * An entity with fewer is seldom scored, so writing its records would cost more than it saves.
+   */
+  private static final int LEAST_ROWS = 128;
 
+  /** With fewer, a record would be large beside them. */
   private static final int LEAST_ROWS_PER_MEASURE = 2;
 
   private final FoldPlan plan;

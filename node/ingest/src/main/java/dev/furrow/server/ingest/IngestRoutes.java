@@ -325,15 +325,16 @@ public final class IngestRoutes implements RouteGroup {
       topicHeartbeats.accept(table, beat);
       return new HeartbeatReply(timeline.time(), null);
     }
-    return awaitHeartbeat(table,
-        markShards(table, List.of(stream.mark(beat.slot(), beat.time())), Set.of()));
+    return awaitHeartbeat(
+        table, markShards(table, List.of(stream.mark(beat.slot(), beat.time())), Set.of()));
   }
 
   /**
    * A shard that takes no writes must not hold up the producer's next heartbeat, or all the others
    * would go stale with it. To miss one only leaves that shard's watermark behind.
    */
-  private HeartbeatReply awaitHeartbeat(Table table, Map<Integer, CompletableFuture<Receipt>> writes) {
+  private HeartbeatReply awaitHeartbeat(
+      Table table, Map<Integer, CompletableFuture<Receipt>> writes) {
     long patientUntil = timeline.now() + Times.of(HEARTBEAT_PATIENCE);
     Propagation.awaitAtMost(HEARTBEAT_PATIENCE, writes.values());
     List<Integer> missed =

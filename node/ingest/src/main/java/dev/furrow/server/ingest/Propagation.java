@@ -41,7 +41,12 @@ public final class Propagation {
   private final Shards allShards;
   private final GatheringInstant gathering;
 
-  public Propagation(String self, Transport transport, Timeline timeline, Shards allShards, GatheringInstant gathering) {
+  public Propagation(
+      String self,
+      Transport transport,
+      Timeline timeline,
+      Shards allShards,
+      GatheringInstant gathering) {
     this.gathering = gathering;
     this.self = self;
     this.transport = transport;

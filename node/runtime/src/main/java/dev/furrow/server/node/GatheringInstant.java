@@ -83,7 +83,8 @@ public final class GatheringInstant {
       return timeline.time();
     }
     long aged = firstHeardBy(known.heard(), nanoTime.getAsLong() - AGE.toNanos()).time();
-    return newest - aged <= LONGEST_STEP && timeline.proofAgeNanos(aged) < CatalogFreshness.CURRENT.toNanos()
+    return newest - aged <= LONGEST_STEP
+            && timeline.proofAgeNanos(aged) < CatalogFreshness.CURRENT.toNanos()
         ? aged
         : newest;
   }
@@ -129,7 +130,8 @@ public final class GatheringInstant {
     return tablesByDigest.get(version.digest()) instanceof Set<Integer> known
         ? known
         : tablesByDigest.computeIfAbsent(
-            version.digest(), _ -> idsIfOfSeveralTypes(catalog.tablesBehind(version.spec().refs())));
+            version.digest(),
+            _ -> idsIfOfSeveralTypes(catalog.tablesBehind(version.spec().refs())));
   }
 
   private static Set<Integer> idsIfOfSeveralTypes(List<Table> tables) {

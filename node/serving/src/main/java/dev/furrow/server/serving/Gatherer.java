@@ -2,8 +2,6 @@ package dev.furrow.server.serving;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelVersion;
-import dev.furrow.server.node.GatheringInstant;
-import io.micrometer.core.instrument.MeterRegistry;
 import dev.furrow.catalog.models.Staleness;
 import dev.furrow.core.CompositeKey;
 import dev.furrow.core.Entities;
@@ -18,6 +16,7 @@ import dev.furrow.features.PlanPart;
 import dev.furrow.features.Values;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.models.Feeds;
+import dev.furrow.server.node.GatheringInstant;
 import dev.furrow.server.node.Rerouting;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
@@ -29,6 +28,7 @@ import dev.furrow.server.serving.PartReader.Lookup;
 import dev.furrow.server.serving.PartReader.Order;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
+import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
@@ -101,7 +101,13 @@ public final class Gatherer {
       new Room(Runtime.getRuntime().maxMemory() / 16, "requests with long texts are under way");
 
   public Gatherer(
-      Timeline timeline, Shards shards, ShardCalls calls, Workers workers, Evaluators evaluators, GatheringInstant instants, MeterRegistry metrics) {
+      Timeline timeline,
+      Shards shards,
+      ShardCalls calls,
+      Workers workers,
+      Evaluators evaluators,
+      GatheringInstant instants,
+      MeterRegistry metrics) {
     this.timeline = timeline;
     this.shards = shards;
     this.evaluators = evaluators;

@@ -7,6 +7,7 @@ import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.features.Evaluator;
 import dev.furrow.features.Gathered;
 import dev.furrow.features.Inputs;
@@ -21,15 +22,14 @@ import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import dev.furrow.core.Level;
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates one part of a plan for some keys, on copies of their shards. */
@@ -121,7 +121,12 @@ final class PartReader {
   private final Cache<String, FedPlan> plans = PlanCaches.create(FedPlan::plan);
 
   PartReader(
-      Timeline timeline, Shards shards, ShardCalls calls, Workers workers, Evaluators evaluators, MeterRegistry metrics) {
+      Timeline timeline,
+      Shards shards,
+      ShardCalls calls,
+      Workers workers,
+      Evaluators evaluators,
+      MeterRegistry metrics) {
     // Apart, or two copies that ask each other could each wait for its own call.
     evaluated = new SharedAnswers(timeline, SHARED_BYTES_PER_TICK);
     asked = new SharedAnswers(timeline, SHARED_BYTES_PER_TICK);
@@ -161,7 +166,13 @@ final class PartReader {
                 && store.readableAt() >= order.instant()
                 && plans.getIfPresent(part.digest()) instanceof FedPlan compiled
             ? answerHere(part.digest(), compiled, store, order, lookup, ticket)
-            : shared(asked, part.digest(), order, lookup, ticket, () -> ask(part, shard, order, lookup, ticket));
+            : shared(
+                asked,
+                part.digest(),
+                order,
+                lookup,
+                ticket,
+                () -> ask(part, shard, order, lookup, ticket));
     return answer.thenApply(List::of);
   }
 
@@ -216,7 +227,12 @@ final class PartReader {
   private CompletableFuture<Answer> answerHere(
       String digest, FedPlan part, ShardStore store, Order order, Lookup lookup, Ticket ticket) {
     return shared(
-        evaluated, digest, order, lookup, ticket, () -> evaluateHere(digest, part, store, order, lookup, ticket));
+        evaluated,
+        digest,
+        order,
+        lookup,
+        ticket,
+        () -> evaluateHere(digest, part, store, order, lookup, ticket));
   }
 
   private CompletableFuture<Answer> evaluateHere(

@@ -100,8 +100,7 @@ final class ScoreAnswering {
   private CompletableFuture<byte[]> answer(
       ShardStore store, Question question, Ticket ticket, long fixed) {
     ticket.check();
-    long asOf =
-        Instants.toRead(timeline, store, question.request().asOf(), fixed);
+    long asOf = Instants.toRead(timeline, store, question.request().asOf(), fixed);
     Catalog catalog = timeline.catalog();
     Function<Holder, CompletableFuture<byte[]>> answerBy =
         holder -> {

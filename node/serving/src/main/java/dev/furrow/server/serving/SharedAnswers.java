@@ -52,7 +52,8 @@ final class SharedAnswers {
     if (tickAt(update.time()) != null) {
       return;
     }
-    Tick next = new Tick(update.catalog(), update.time(), new ConcurrentHashMap<>(), new AtomicLong());
+    Tick next =
+        new Tick(update.catalog(), update.time(), new ConcurrentHashMap<>(), new AtomicLong());
     ticks =
         Stream.concat(Stream.of(next), ticks.stream())
             .filter(tick -> tick.catalog() == update.catalog())

@@ -6,10 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import dev.furrow.acceptance.Owner;
 import dev.furrow.acceptance.TestCluster;
+import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Promotion;
 import dev.furrow.client.ReadRequest;
 import dev.furrow.client.Reading;
+import dev.furrow.client.Request;
 import dev.furrow.client.Rollback;
 import dev.furrow.client.Score;
 import dev.furrow.client.ScoreRequest;
@@ -19,10 +21,8 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
-import dev.furrow.client.Body;
-import dev.furrow.client.Request;
-import java.net.URI;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,7 +128,8 @@ class SeveralEntitiesTest {
   void aWritersNextScoreSeesItsRowOfAnotherEntity() {
     for (int sales = 1; sales <= 20; sales++) {
       String at = Times.format(Times.wallClock() - Times.MINUTE);
-      Object sale = Map.of("id", "own" + sales, "at", at, "merchant_id", 500, "amount", 1, "kind", "k0");
+      Object sale =
+          Map.of("id", "own" + sales, "at", at, "merchant_id", 500, "amount", 1, "kind", "k0");
       client.write("by_shop", Body.json(sale));
 
       assertThat(scoreOnTheSide(sales, 500).features().get("f1").asLong()).isEqualTo(sales);
@@ -142,7 +143,10 @@ class SeveralEntitiesTest {
     double calls = metric("furrow_part_calls_total");
 
     long ticks =
-        IntStream.range(0, 300).mapToLong(card -> scoreOnTheSide(card, 501).asOf()).distinct().count();
+        IntStream.range(0, 300)
+            .mapToLong(card -> scoreOnTheSide(card, 501).asOf())
+            .distinct()
+            .count();
 
     // A node that hears two ticks at once shares nothing at the first.
     assertThat(metric("furrow_part_evaluations_total") - evaluations).isBetween(1.0, 2.0 * ticks);
