@@ -28,7 +28,8 @@ public final class UndeclaredNames {
           "(?i)(?:^|[^a-z0-9])op(?:_?type|_?code)?$|_change_type$|\\$(?:operation|action)$|deleted");
 
   private static final int MOST_REMEMBERED = 4_096;
-  private static final int LONGEST_REMEMBERED = 256;
+  private static final int MOST_REMEMBERED_CHARS = 1 << 20;
+ private static final int LONGEST_COMPARED = 256;
   private static final BitSet NONE = new BitSet();
 
   /**
@@ -42,6 +43,7 @@ public final class UndeclaredNames {
   private final Set<String> ignored;
   private final BitSet everyField = new BitSet();
   private final Map<String, Doubt> doubts = new HashMap<>();
+private int rememberedChars;
 
   /**
    * @param advice ends a refusal, given the field that is left out
@@ -100,12 +102,12 @@ public final class UndeclaredNames {
     Doubt doubt = doubts.get(name);
     if (doubt == null) {
       doubt = judge(name);
-      if (doubts.size() >= MOST_REMEMBERED) {
+      if (doubts.size() >= MOST_REMEMBERED || rememberedChars >= MOST_REMEMBERED_CHARS) {
         doubts.clear();
+        rememberedChars = 0;
       }
-      if (name.length() <= LONGEST_REMEMBERED) {
-        doubts.put(name, doubt);
-      }
+      doubts.put(name, doubt);
+      rememberedChars += name.length();
     }
     return doubt;
   }
@@ -121,7 +123,7 @@ public final class UndeclaredNames {
 
   private BitSet fieldsSpeltLike(String name) {
     BitSet fields = new BitSet();
-    if (name.length() <= LONGEST_REMEMBERED) {
+    if (name.length() <= LONGEST_COMPARED) {
       everyField.stream()
           .filter(field -> Misspellings.areAlike(name, pathTo(field)))
           .forEach(fields::set);
