@@ -15,6 +15,10 @@
       <artifactId>furrow-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.furrow</groupId>
+      <artifactId>furrow-archive</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
     </dependency>

@@ -3,7 +3,7 @@ package dev.furrow.cli;
 import dev.furrow.client.LoadRequest;
 import dev.furrow.core.FurrowException;
 import dev.furrow.files.InputFile;
-import java.nio.file.Path;
+import dev.furrow.files.Place;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -16,7 +16,7 @@ abstract class BatchCommand extends Subcommand implements Runnable {
   String target;
 
   @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = RowInput.FILES)
-  List<Path> paths;
+  List<Place> paths;
 
   @Option(names = "--reason", paramLabel = "TEXT", description = WHY)
   @Nullable String reason;
@@ -28,8 +28,8 @@ abstract class BatchCommand extends Subcommand implements Runnable {
 
   @Override
   public final void run() {
-    List<InputFile> files = InputFile.list(paths, output()::note);
-    List<LoadRequest.File> digests = Staging.digests(files);
+    List<InputFile> files = session().filesIn(paths);
+    List<LoadRequest.File> digests = Staging.digests(session(), files);
     Staging load =
         Staging.begin(
             session(),

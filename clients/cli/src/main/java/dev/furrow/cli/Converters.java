@@ -5,6 +5,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
+import dev.furrow.files.Place;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +28,7 @@ final class Converters {
     return parser
         .registerConverter(Duration.class, of(Durations::parse))
         .registerConverter(Instant.class, of(text -> Times.instant(Times.parse(text))))
+        .registerConverter(Place.class, of(Place::new))
         .registerConverter(JsonNode.class, Converters::scalar)
         .registerConverter(EntityKey.class, of(EntityKey::of));
   }

@@ -4,7 +4,9 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.files.ObjectFile;
+import dev.furrow.files.Place;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -67,7 +69,7 @@ final class DecisionsCommand extends Subcommand implements Callable<Integer> {
       names = "--out",
       paramLabel = "FILE",
       description = "Write a model's decisions, with their inputs, as .parquet, .csv or .jsonl.")
-  @Nullable Path out;
+  @Nullable Place out;
 
   private long count;
   private boolean finished;
@@ -110,7 +112,7 @@ final class DecisionsCommand extends Subcommand implements Callable<Integer> {
             cursor == null ? table : table + "\n\nFor older ones, add --cursor " + cursor);
   }
 
-  private void export(Path target) throws IOException {
+  private void export(Place target) {
     if (model == null) {
       throw FurrowException.badInput("--out needs --model, which tells the entity's column");
     }
@@ -118,6 +120,16 @@ final class DecisionsCommand extends Subcommand implements Callable<Integer> {
     long most = Objects.requireNonNullElse(limit, Long.MAX_VALUE);
     JsonNode page = nextPage(wanted, most, DecisionsCommand::isNoBatch);
     DecisionLabels labels = new DecisionLabels(client(), page.path("entity_column").asString());
+    long rows = session().buckets().write(target, file -> write(file, labels, page, wanted, most));
+    output()
+        .result(
+            object("rows", rows, "next", cursor),
+            "Wrote %s to %s.".formatted(Layout.count(rows, "decision"), target));
+  }
+
+  private long write(
+      Path target, DecisionLabels labels, JsonNode first, List<String> wanted, long most) {
+    JsonNode page = first;
     try (ObjectFile file = new ObjectFile(target, labels.columns())) {
       while (true) {
         for (JsonNode decision : page.path("decisions")) {
@@ -128,11 +140,9 @@ final class DecisionsCommand extends Subcommand implements Callable<Integer> {
         }
         page = nextPage(wanted, most, DecisionsCommand::isNoBatch);
       }
-      long rows = file.finish();
-      output()
-          .result(
-              object("rows", rows, "next", cursor),
-              "Wrote %s to %s.".formatted(Layout.count(rows, "decision"), target));
+      return file.finish();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

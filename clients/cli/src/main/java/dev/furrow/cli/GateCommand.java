@@ -8,6 +8,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TimeRules;
 import dev.furrow.files.LabelFile;
+import dev.furrow.files.Place;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,13 +60,16 @@ final class GateCommand extends Subcommand {
               paramLabel = "LABELS",
               description =
                   "Rows with the entity column, event_time, label and the model's inputs.")
-          @Nullable Path holdout,
+          @Nullable Place holdout,
       @Mixin FileOptions files) {
     String path = modelPath(model) + "/versions/" + version;
     Body body =
         Body.json(
             object(
-                "encoded_holdout", holdout == null ? null : read(holdout, path, files).encode()));
+                "encoded_holdout",
+                holdout == null
+                    ? null
+                    : read(session().buckets().fetch(holdout), path, files).encode()));
     JsonNode run =
         client()
             .send(Request.post(path + "/gate-runs", body).withTimeout(PATIENCE))

@@ -9,7 +9,7 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.files.InputFile;
-import java.nio.file.Path;
+import dev.furrow.files.Place;
 import java.util.List;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
@@ -32,7 +32,7 @@ final class IngestCommand extends Subcommand implements Runnable {
   String target;
 
   @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = RowInput.FILES)
-  List<Path> paths;
+  List<Place> paths;
 
   @Option(names = "--dry-run", description = "Only check the rows.")
   boolean dryRun;
@@ -41,7 +41,7 @@ final class IngestCommand extends Subcommand implements Runnable {
 
   @Override
   public void run() {
-    List<InputFile> files = InputFile.list(paths, output()::note);
+    List<InputFile> files = session().filesIn(paths);
     TableCommand.Columns table = TableCommand.columns(client(), target);
     TableSchema schema = options.applyTo(table.schema(), client());
     RowReader reader = new RowReader(schema);

@@ -5,7 +5,7 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.files.InputFile;
-import java.nio.file.Path;
+import dev.furrow.files.Place;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -71,9 +71,9 @@ final class LoadsCommand extends Subcommand implements Runnable {
   void stage(
       @Parameters(index = "0", paramLabel = "ID") long id,
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = RowInput.FILES)
-          List<Path> paths,
+          List<Place> paths,
       @Mixin RowOptions options) {
-    List<InputFile> files = InputFile.list(paths, output()::note);
+    List<InputFile> files = session().filesIn(paths);
     Staging load = Staging.join(session(), id);
     // Others share the load, so half of a bad file must not get into it.
     load.check(files, options);
@@ -103,10 +103,10 @@ final class LoadsCommand extends Subcommand implements Runnable {
   void resume(
       @Parameters(index = "0", paramLabel = "ID") long id,
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = RowInput.FILES)
-          List<Path> paths,
+          List<Place> paths,
       @Mixin PublishOptions publishing,
       @Mixin RowOptions options) {
-    Staging.join(session(), id).resume(InputFile.list(paths, output()::note), options, publishing);
+    Staging.join(session(), id).resume(session().filesIn(paths), options, publishing);
   }
 
   @Command(name = "abandon", description = "Give up a load that is not published.")

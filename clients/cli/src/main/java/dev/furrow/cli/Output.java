@@ -8,6 +8,7 @@ import dev.furrow.core.Json;
 import java.io.Console;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -19,12 +20,18 @@ final class Output {
   private final PrintWriter out;
   private final PrintWriter err;
   private final boolean json;
+  private UnaryOperator<String> renaming = text -> text;
   private JsonNode lastResult = Json.MAPPER.missingNode();
 
   Output(PrintWriter out, PrintWriter err, boolean json) {
     this.out = out;
     this.err = err;
     this.json = json;
+  }
+
+  /** Has notes and errors name files as the user did. */
+  void renameBy(UnaryOperator<String> names) {
+    renaming = names;
   }
 
   /** Shows a value as labelled lines and tables. */
@@ -48,7 +55,7 @@ final class Output {
   }
 
   void note(String text) {
-    err.println(Layout.printable(text));
+    err.println(Layout.printable(renaming.apply(text)));
   }
 
   @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again away from a terminal.
@@ -66,7 +73,7 @@ final class Output {
       ObjectNode error =
           Subcommand.object(
               "code", failure.code().code(),
-              "message", failure.getMessage(),
+              "message", renaming.apply(String.valueOf(failure.getMessage())),
               "reasons", failure.reasons().isEmpty() ? null : failure.reasons());
       result(Subcommand.object("error", error), "");
     }

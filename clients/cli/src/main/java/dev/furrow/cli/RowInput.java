@@ -21,7 +21,8 @@ import java.util.function.Supplier;
 
 /** The files that a command was given, read as rows of one table. */
 final class RowInput {
-  static final String FILES = "Parquet, CSV or JSON Lines files, or folders of them.";
+  static final String FILES =
+      "Parquet, CSV or JSON Lines files, or folders of them, also at s3://.";
 
   private static final int ROWS_PER_REDRAW = 1 << 14;
 

@@ -9,8 +9,8 @@ import dev.furrow.core.TrainingColumns;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.core.rows.TimeRules;
 import dev.furrow.files.LabelFile;
+import dev.furrow.files.Place;
 import dev.furrow.files.TrainingFile;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
@@ -52,7 +52,7 @@ final class ScoreSetCommand extends Subcommand implements Runnable {
       arity = "0..1",
       paramLabel = "KEYS",
       description = "A file or folder with a column for each of the model's keys and inputs.")
-  @Nullable Path keys;
+  @Nullable Place keys;
 
   @Option(
       names = "--all",
@@ -71,7 +71,7 @@ final class ScoreSetCommand extends Subcommand implements Runnable {
       required = true,
       paramLabel = "FILE",
       description = "Ends in .parquet, .csv or .jsonl.")
-  Path out;
+  Place out;
 
   @Option(names = "--event-time", paramLabel = "TIME", description = "Default: --as-of.")
   @Nullable Instant eventTime;
@@ -120,7 +120,7 @@ final class ScoreSetCommand extends Subcommand implements Runnable {
         keys == null
             ? null
             : new LabelFile(
-                keys,
+                session().buckets().fetch(keys),
                 outline.entityColumn(),
                 TableSchema.NO_TIME,
                 outline.entities(),
@@ -133,23 +133,35 @@ final class ScoreSetCommand extends Subcommand implements Runnable {
     Pieces pieces =
         new Pieces(
             client(), "/v1/score-sets/rows", rows -> order.deepCopy().put("encoded_keys", rows));
-    try (TrainingFile result = TrainingFile.ofScores(keyFile, out, outline.columns(), reasons > 0);
-        Progress progress =
-            output().progress("Score set", keyFile == null ? STEPS : result.labelCount())) {
-      pieces.askFor(
-          keyFile == null
-              ? ask -> listKeys(order, ask, progress)
-              : ask -> keyFile.readRows(outline.maxRows(), rows -> ask.accept(rows.encode())));
-      summary.put("rows", 0);
-      result.write(
-          pieces::next,
-          batch -> {
-            long done = count(batch, summary);
-            if (keyFile != null) {
-              progress.update(done);
-            }
-          });
-    }
+    var _ =
+        session()
+            .buckets()
+            .write(
+                out,
+                file -> {
+                  try (TrainingFile result =
+                          TrainingFile.ofScores(keyFile, file, outline.columns(), reasons > 0);
+                      Progress progress =
+                          output()
+                              .progress(
+                                  "Score set", keyFile == null ? STEPS : result.labelCount())) {
+                    pieces.askFor(
+                        keyFile == null
+                            ? ask -> listKeys(order, ask, progress)
+                            : ask ->
+                                keyFile.readRows(
+                                    outline.maxRows(), rows -> ask.accept(rows.encode())));
+                    summary.put("rows", 0);
+                    return result.write(
+                        pieces::next,
+                        batch -> {
+                          long done = count(batch, summary);
+                          if (keyFile != null) {
+                            progress.update(done);
+                          }
+                        });
+                  }
+                });
     output().result(summary);
   }
 

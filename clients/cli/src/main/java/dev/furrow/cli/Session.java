@@ -3,6 +3,9 @@ package dev.furrow.cli;
 import dev.furrow.client.ClientConfig;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.core.FurrowException;
+import dev.furrow.files.Buckets;
+import dev.furrow.files.InputFile;
+import dev.furrow.files.Place;
 import dev.furrow.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +24,25 @@ final class Session implements AutoCloseable {
 
   private final Map<String, String> environment;
   private final Output output;
+  private final Buckets buckets;
   private @Nullable FurrowClient client;
 
   Session(Map<String, String> environment, Output output) {
     this.environment = environment;
     this.output = output;
+    buckets =
+        new Buckets(
+            Path.of(environment.getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir"))));
+    output.renameBy(buckets::shown);
+  }
+
+  Buckets buckets() {
+    return buckets;
+  }
+
+  /** The files of rows that a command was given, which it may first have to download. */
+  List<InputFile> filesIn(List<Place> places) {
+    return InputFile.list(buckets.fetch(places), output::note);
   }
 
   Output output() {
@@ -111,6 +129,7 @@ final class Session implements AutoCloseable {
 
   @Override
   public void close() {
+    buckets.close();
     if (client != null) {
       client.close();
     }

@@ -51,9 +51,12 @@ final class Staging {
     return "/v1/loads/" + id;
   }
 
-  static List<LoadRequest.File> digests(List<InputFile> files) {
+  static List<LoadRequest.File> digests(Session session, List<InputFile> files) {
     return files.parallelStream()
-        .map(file -> new LoadRequest.File(file.path().toString(), file.sha256()))
+        .map(
+            file ->
+                new LoadRequest.File(
+                    session.buckets().shown(file.path().toString()), file.sha256()))
         .toList();
   }
 
@@ -66,7 +69,7 @@ final class Staging {
    */
   void resume(List<InputFile> files, RowOptions options, PublishOptions publishing) {
     if (!request.files().isEmpty()) {
-      List<LoadRequest.File> digests = digests(files);
+      List<LoadRequest.File> digests = digests(session, files);
       requireSameFiles(digests);
       if (request.options() != null) {
         KeptOptions kept = KeptOptions.decode(request.options());

@@ -10,6 +10,7 @@ import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.rows.TimeRules;
 import dev.furrow.files.LabelFile;
+import dev.furrow.files.Place;
 import dev.furrow.files.TrainingFile;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -47,7 +48,7 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
   @Parameters(
       paramLabel = "LABELS",
       description = "A file or folder with the entity column and event_time.")
-  Path labels;
+  Place labels;
 
   @Option(names = "--model", description = "Take the features from this model's manifest.")
   @Nullable String model;
@@ -73,7 +74,7 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
       required = true,
       paramLabel = "FILE",
       description = "Ends in .parquet, .csv or .jsonl.")
-  Path out;
+  Place out;
 
   @Option(
       names = "--snapshot",
@@ -94,7 +95,7 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
     order.put("snapshot", outline.snapshot());
     LabelFile labelFile =
         new LabelFile(
-            labels,
+            session().buckets().fetch(labels),
             outline.entityColumn(),
             outline.entities(),
             outline.inputs(),
@@ -112,40 +113,49 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
     }
     labelFile.notes().forEach(output()::note);
 
-    try (TrainingFile result = new TrainingFile(labelFile, out, added);
-        Progress progress = output().progress("Training set", result.labelCount())) {
-      Pieces pieces =
-          new Pieces(
-              client(),
-              "/v1/training-sets/rows",
-              rows -> order.deepCopy().put("encoded_labels", rows));
-      pieces.askFor(
-          ask -> labelFile.readRows(outline.maxRows(), rows -> ask.accept(rows.encode())));
-      Totals totals = new Totals();
-      long rows = result.write(pieces::next, batch -> progress.update(totals.add(batch)));
+    Totals totals = new Totals();
+    long written =
+        session()
+            .buckets()
+            .write(
+                out,
+                file -> {
+                  try (TrainingFile result = new TrainingFile(labelFile, file, added);
+                      Progress progress = output().progress("Training set", result.labelCount())) {
+                    Pieces pieces =
+                        new Pieces(
+                            client(),
+                            "/v1/training-sets/rows",
+                            rows -> order.deepCopy().put("encoded_labels", rows));
+                    pieces.askFor(
+                        ask ->
+                            labelFile.readRows(
+                                outline.maxRows(), rows -> ask.accept(rows.encode())));
+                    return result.write(pieces::next, batch -> progress.update(totals.add(batch)));
+                  }
+                });
+    output()
+        .result(
+            object(
+                "snapshot",
+                outline.snapshot(),
+                "rows",
+                written,
+                "simulated_values",
+                totals.simulated,
+                "stale_rows",
+                totals.stale,
+                "degraded_rows",
+                totals.degraded,
+                "gone_rows",
+                totals.gone,
+                "unknown_entity_rows",
+                outline.marksUnknown() ? totals.unknown : null));
+    if (totals.unknown > 0) {
       output()
-          .result(
-              object(
-                  "snapshot",
-                  outline.snapshot(),
-                  "rows",
-                  rows,
-                  "simulated_values",
-                  totals.simulated,
-                  "stale_rows",
-                  totals.stale,
-                  "degraded_rows",
-                  totals.degraded,
-                  "gone_rows",
-                  totals.gone,
-                  "unknown_entity_rows",
-                  outline.marksUnknown() ? totals.unknown : null));
-      if (totals.unknown > 0) {
-        output()
-            .note(
-                "Warning: no table has the key of %s, whose features rest on no data; see the column %s. Check for leading zeros, spaces and case."
-                    .formatted(Layout.count(totals.unknown, "label"), UNKNOWN_ENTITY));
-      }
+          .note(
+              "Warning: no table has the key of %s, whose features rest on no data; see the column %s. Check for leading zeros, spaces and case."
+                  .formatted(Layout.count(totals.unknown, "label"), UNKNOWN_ENTITY));
     }
   }
 

@@ -17,7 +17,7 @@ import tools.jackson.core.JacksonException;
  * log. Any other is from a batch that is under way, or that died and was run again.
  */
 final class SinkLogs {
-  private static final String LOG = "_spark_metadata";
+  static final String LOG = "_spark_metadata";
 
   /** By log. A file's name is unique, and outlasts a move of the folder. */
   private final Map<Path, Set<String>> committedNames = new HashMap<>();

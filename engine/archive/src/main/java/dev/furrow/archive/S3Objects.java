@@ -7,12 +7,9 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
@@ -24,16 +21,9 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3Objects implements ObjectStore {
   private static final int PRECONDITION_FAILED = 412;
   private static final int BEYOND_THE_END = 416;
-  private static final Duration TO_CONNECT = Duration.ofSeconds(2);
-  private static final Duration SILENCE = Duration.ofSeconds(20);
 
   /** A socket's writes have no time limit of their own. */
   private static final long SLOWEST_BYTES_PER_SECOND = 256 << 10;
-
-  static {
-    // The JDK keeps five idle connections, and each further call at once would shake hands anew.
-    System.getProperties().putIfAbsent("http.maxConnections", "256");
-  }
 
   private final ArchiveUrl url;
   private final String bucket;
@@ -45,18 +35,7 @@ final class S3Objects implements ObjectStore {
     bucket = url.bucket();
     prefix = url.prefix();
     try {
-      client =
-          builder
-              .httpClientBuilder(
-                  UrlConnectionHttpClient.builder()
-                      .connectionTimeout(TO_CONNECT)
-                      .socketTimeout(SILENCE))
-              // Other makers' stores seldom have a host name for each bucket.
-              .forcePathStyle(System.getenv("AWS_ENDPOINT_URL") != null)
-              // Nor do all take the SDK's checksums, and what is stored here has its own.
-              .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-              .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-              .build();
+      client = S3Clients.of(builder);
     } catch (SdkException e) {
       throw failure(e);
     }
@@ -76,7 +55,7 @@ final class S3Objects implements ObjectStore {
     try {
       RequestBody body = source.get();
       Duration limit =
-          SILENCE.plusSeconds(
+          S3Clients.SILENCE.plusSeconds(
               body.optionalContentLength().orElseThrow() / SLOWEST_BYTES_PER_SECOND);
       client.putObject(
           put ->
@@ -102,7 +81,7 @@ final class S3Objects implements ObjectStore {
           head ->
               head.bucket(bucket)
                   .key(prefix + key)
-                  .overrideConfiguration(call -> call.apiCallTimeout(TO_CONNECT)));
+                  .overrideConfiguration(call -> call.apiCallTimeout(S3Clients.TO_CONNECT)));
       return true;
     } catch (SdkException _) {
       return false;

@@ -186,6 +186,25 @@ public final class S3Server implements AutoCloseable {
     }
   }
 
+  public void put(String key, String text) {
+    try {
+      HttpURLConnection put = call("PUT", filer, BUCKET_PATH + key.replace(" ", "%20"));
+      put.setDoOutput(true);
+      put.getOutputStream().write(text.getBytes(UTF_8));
+      put.getInputStream().close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public String text(String key) {
+    try (InputStream object = call("GET", filer, BUCKET_PATH + key).getInputStream()) {
+      return new String(object.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Loses an object. */
   public void delete(String key) {
     status("DELETE", filer, BUCKET_PATH + key);

@@ -29,7 +29,7 @@ public final class UndeclaredNames {
 
   private static final int MOST_REMEMBERED = 4_096;
   private static final int MOST_REMEMBERED_CHARS = 1 << 20;
- private static final int LONGEST_COMPARED = 256;
+  private static final int LONGEST_COMPARED = 256;
   private static final BitSet NONE = new BitSet();
 
   /**
@@ -43,7 +43,7 @@ public final class UndeclaredNames {
   private final Set<String> ignored;
   private final BitSet everyField = new BitSet();
   private final Map<String, Doubt> doubts = new HashMap<>();
-private int rememberedChars;
+  private int rememberedChars;
 
   /**
    * @param advice ends a refusal, given the field that is left out
