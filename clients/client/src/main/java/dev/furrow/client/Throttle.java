@@ -16,8 +16,10 @@ final class Throttle {
 
   private static final double MOST_TOKENS = 50;
 
-  /** Without answers nothing else would be earned. */
-  private static final double TOKENS_PER_SECOND = 50;
+  /** Few, since a node's callers are many. Without answers nothing else would be earned. */
+  private static final double TOKENS_PER_SECOND = 4;
+
+  private static final double FIRST_TOKENS = 2;
 
   private volatile long offAt;
   private double tokens;
@@ -45,7 +47,7 @@ final class Throttle {
 
   synchronized void shed(long now) {
     if (!isOn(now)) {
-      tokens = MOST_TOKENS;
+      tokens = FIRST_TOKENS;
       filledAt = now;
     }
     offAt = now + ON_FOR_NANOS;

@@ -393,9 +393,8 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
         && exchange.match != null
         && !exchange.route().changes
         && exchange.route().access != Access.PUBLIC) {
-      // A lone team's overload is best refused quickly, which frees its connections.
       boolean hindersOthers =
-          isOverloaded ? LoopQueue.ofThisLoop().isShared() : Governor.OF_PROCESS.isShortOfCpu();
+          isOverloaded ? exchange.pass instanceof Exchange.Pass pass && LoopQueue.ofThisLoop().isHinderedByRefusing(pass.ticket().team()) : Governor.OF_PROCESS.isShortOfCpu();
       backoff = backoff == null ? new Backoff() : backoff;
       return backoff.refused(exchange.startedAt, System.nanoTime(), hindersOthers);
     }

@@ -42,7 +42,7 @@ final class Door {
   Door(Governor governor, long now) {
     this.governor = governor;
     window = new DoorWindow(now);
-    queue = new FairQueue(MOST_ON_DISK, new Overload(this::hasNothingToSpare));
+    queue = new FairQueue(MOST_ON_DISK, new Overload(governor::isShortOfCpu, window::isNarrowed));
     restedAt = now;
     reportedAt = now;
   }
@@ -88,10 +88,5 @@ final class Door {
     return restedAt - now > SHORTEST_REST_NANOS
         && !(queue.oldestNew() instanceof FairQueue.Job oldest
             && now - oldest.since() > LONGEST_HOLD_NANOS);
-  }
-
-  /** Otherwise a queue may grow only until more loops are put to work. */
-  private boolean hasNothingToSpare() {
-    return governor.isShortOfCpu() || window.isNarrowed();
   }
 }

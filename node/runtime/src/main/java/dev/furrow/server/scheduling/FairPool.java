@@ -81,7 +81,7 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
   /** For work that is useless when late. It is shed, and no team gets all of many threads. */
   public static FairPool prompt(int size, int longestLine, ThreadFactory factory) {
     return new FairPool(
-        size, new FairQueue(size - size / 4, lastingOverload()), longestLine, factory, null);
+        size, new FairQueue(size - size / 4, Overload.onlyLasting()), longestLine, factory, null);
   }
 
   /**
@@ -91,15 +91,10 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
   public static FairPool prompt(int size, int share, ThreadFactory factory, FairPool rest) {
     return new FairPool(
         size,
-        new FairQueue(size - size / 4, lastingOverload()),
+        new FairQueue(size - size / 4, Overload.onlyLasting()),
         Integer.MAX_VALUE,
         factory,
         new Overflow(share, rest));
-  }
-
-  /** A pool's queue also grows while its threads wait for a disk, so its trend shows nothing. */
-  private static Overload lastingOverload() {
-    return new Overload(() -> false);
   }
 
   /** For work that is refused only when its team's line is full. */

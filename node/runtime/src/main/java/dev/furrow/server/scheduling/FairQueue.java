@@ -37,10 +37,6 @@ final class FairQueue {
     boolean isEmpty() {
       return fresh.isEmpty() && admitted.isEmpty();
     }
-
-    boolean hadFarMoreThan(long nanos) {
-      return spentLately > 2 * nanos + CREDIT_NANOS;
-    }
   }
 
   private final int mostUnderWay;
@@ -48,6 +44,9 @@ final class FairQueue {
   private final Map<Account, Line> lines = new HashMap<>();
   private final List<Line> waiting = new ArrayList<>();
   private int fresh;
+
+  /** As {@link #shedOne} found it, for the one job that follows. */
+  private Overload.State state = Overload.State.BEARABLE;
 
   /** What the busy teams have had. */
   private long level;
@@ -108,9 +107,31 @@ final class FairQueue {
       return null;
     }
     level = Math.max(level, least);
-    return admittedBefore(next) instanceof Line first
-        ? taken(first, first.admitted.removeFirst())
+    if (admittedBefore(next) instanceof Line first) {
+      return taken(first, first.admitted.removeFirst());
+    }
+    boolean isGrowing = state == Overload.State.GROWING;
+    state = Overload.State.BEARABLE;
+    return isGrowing && newestBefore(next) instanceof Line first
+        ? taken(first, first.fresh.removeLast())
         : taken(next, next.fresh.removeFirst());
+  }
+
+  private @Nullable Line newestBefore(Line next) {
+    Line first = null;
+    for (Line line : waiting) {
+      if (line.fresh.peekLast() instanceof Job job
+          && mayPass(line, next)
+          && (first == null || job.since() - first.fresh.getLast().since() > 0)) {
+        first = line;
+      }
+    }
+    return first;
+  }
+
+  private boolean mayPass(Line line, Line next) {
+    return line.underWay < mostUnderWay
+        && line.spentLately <= 2 * Math.max(0, next.spentLately) + CREDIT_NANOS;
   }
 
   /** Admitted work goes oldest first. By turns, the unluckiest of 60 equal teams would starve. */
@@ -118,8 +139,7 @@ final class FairQueue {
     Line first = null;
     for (Line line : waiting) {
       if (line.admitted.peek() instanceof Job job
-          && line.underWay < mostUnderWay
-          && !line.hadFarMoreThan(Math.max(0, next.spentLately))
+          && mayPass(line, next)
           && (first == null || job.since() - first.admitted.getFirst().since() < 0)) {
         first = line;
       }
@@ -129,9 +149,11 @@ final class FairQueue {
 
   /** Under overload, a late job of a team that has lately had half as much as any other. */
   @Nullable Job shedOne(long now) {
-    if (overload == null
-        || !(oldestNew() instanceof Job oldest)
-        || !overload.holds(fresh, oldest, now)) {
+    if (overload == null) {
+      return null;
+    }
+    state = oldestNew() instanceof Job oldest ? overload.judge(fresh, oldest, now) : Overload.State.BEARABLE;
+    if (state != Overload.State.OVERLOADED) {
       return null;
     }
     for (Line line : waiting) {

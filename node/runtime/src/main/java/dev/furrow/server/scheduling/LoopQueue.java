@@ -3,6 +3,8 @@ package dev.furrow.server.scheduling;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,6 +20,9 @@ public final class LoopQueue {
   /** What a wait for the disk counts for beside time on the loop. */
   private static final long DISK_WAIT_NANOS = Duration.ofNanos(50_000).toNanos();
 
+  /** In 100 ms. They take about a twentieth of the loop's time. */
+  private static final int MANY_REFUSALS = 150;
+
   private static final int CROWD = 8 * Overload.FEW_JOBS;
   private static final long SHARED_FOR_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -28,6 +33,8 @@ public final class LoopQueue {
   private final Door door = new Door(Governor.OF_PROCESS, System.nanoTime());
   private final FairQueue queue = door.queue;
   private final DiskWaits diskWaits = new DiskWaits(queue, System::nanoTime, this::after);
+  private final Map<Account, Integer> refusals = new HashMap<>();
+  private final Lately counting = new Lately(Duration.ofMillis(100).toNanos());
   private boolean working;
   private boolean looksAgain;
   private CoreTimes times = CoreTimes.ofThisThread();
@@ -89,8 +96,21 @@ public final class LoopQueue {
     return queue.lengthFor(team) > CROWD && isShared();
   }
 
+  /**
+   * Counts a refusal, and says whether the team has so many that they hinder other teams. Otherwise
+   * it is best sent at once, which frees its connection for a request that may be answered.
+   */
+  public boolean isHinderedByRefusing(Account team) {
+    long now = System.nanoTime();
+    if (!counting.holdsAt(now)) {
+      counting.happened(now);
+      refusals.clear();
+    }
+    return refusals.merge(team, 1, Integer::sum) > MANY_REFUSALS && isShared();
+  }
+
   /** Whether more than one team has used the loop lately. */
-  public boolean isShared() {
+  private boolean isShared() {
     return System.nanoTime() - sharedAt < SHARED_FOR_NANOS;
   }
 

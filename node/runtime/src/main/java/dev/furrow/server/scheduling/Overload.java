@@ -10,6 +10,15 @@ import java.util.function.BooleanSupplier;
  * and is given time. One that keeps growing on a node with nothing to spare is not.
  */
 final class Overload {
+  enum State {
+    BEARABLE,
+
+    /** Its late jobs will probably be shed, so the newest go first. */
+    GROWING,
+
+    OVERLOADED
+  }
+
   /** How long jobs must keep coming to a queue that never clears before any is shed. */
   static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -31,15 +40,15 @@ final class Overload {
   /** An overloaded queue keeps so many, or slow jobs would leave its thread idle. */
   private static final int JOBS_KEPT = 3;
 
+  /** An overload goes on for as long as jobs are shed no further apart than this. */
+  private static final long GOES_ON_NANOS = Duration.ofMillis(75).toNanos();
+
   /** Shedding clears the queue, which must not earn the same overload all its patience again. */
-  private static final long RELAPSE_WITHIN_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long WARY_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /**
-   * An overload is over once the queue has been clear for so long, on a node with time to spare.
-   */
-  private static final long OVER_AFTER_NANOS = Duration.ofMillis(75).toNanos();
+  /** While it goes on, a queue that was clear this recently may have met only a short stall. */
+  private static final long STALL_NANOS = Duration.ofMillis(20).toNanos();
 
-  private static final long RELAPSE_PATIENCE_NANOS = Duration.ofMillis(30).toNanos();
   private static final long CLEAR_NANOS = Duration.ofMillis(2).toNanos();
   private static final long TREND_NANOS = Duration.ofMillis(75).toNanos();
 
@@ -52,10 +61,11 @@ final class Overload {
   /** The clients' default. A caller that waits longer would rather be late than refused. */
   private static final long USUAL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private final BooleanSupplier hasNothingToSpare;
-  private final Lately shed = new Lately(RELAPSE_WITHIN_NANOS);
+  private final BooleanSupplier isShortOfCpu;
+  private final BooleanSupplier isHeldBack;
+  private final Lately goesOn = new Lately(GOES_ON_NANOS);
+  private final Lately wary = new Lately(WARY_NANOS);
   private long clearAt;
-  private long stoodAt;
   private long joinedAt;
   private long joinedSinceClear;
 
@@ -64,8 +74,19 @@ final class Overload {
   private int joinedInTrend;
   private int growingFor;
 
-  Overload(BooleanSupplier hasNothingToSpare) {
-    this.hasNothingToSpare = hasNothingToSpare;
+  /**
+   * Unless one of the two holds, a queue may grow only until more threads are put to work.
+   *
+   * @param isHeldBack whether new jobs wait because admitted ones queue somewhere
+   */
+  Overload(BooleanSupplier isShortOfCpu, BooleanSupplier isHeldBack) {
+    this.isShortOfCpu = isShortOfCpu;
+    this.isHeldBack = isHeldBack;
+  }
+
+  /** For a pool, whose queue also grows while its threads wait for a disk. */
+  static Overload onlyLasting() {
+    return new Overload(() -> false, () -> false);
   }
 
   /** A new job joins so many others. */
@@ -73,7 +94,9 @@ final class Overload {
     if (length == 0) {
       markClear(0, now);
     } else if (now - trendBeganAt >= TREND_NANOS) {
-      growingFor = length - lengthBefore > joinedInTrend / LEFT_ONE_IN ? growingFor + 1 : 0;
+      // One level span may be chance. A queue that keeps its length has callers that wait.
+      boolean grew = length - lengthBefore > joinedInTrend / LEFT_ONE_IN;
+      growingFor = grew ? Math.min(growingFor + 1, TRENDS_OF_GROWTH) : Math.max(growingFor - 1, 0);
       beginTrend(length, now);
     }
     joinedAt = now;
@@ -81,47 +104,50 @@ final class Overload {
     joinedInTrend++;
   }
 
-  /** Whether a queue of so many, with that as its oldest, must be cut short. */
-  boolean holds(int length, FairQueue.Job oldest, long now) {
+  /** What a queue of so many, with that as its oldest, has come to. */
+  State judge(int length, FairQueue.Job oldest, long now) {
     long waited = now - oldest.since();
-    boolean isRelapse = shed.holdsAt(now);
-    if (isRelapse
+    boolean isWary = wary.holdsAt(now);
+    boolean isKnown = goesOn.holdsAt(now) || (isWary && isHeldBack.getAsBoolean());
+    if (isKnown
         ? waited < CLEAR_NANOS
-        : length < FEW_JOBS / 2 || waited < BEARABLE_WAIT.toNanos() / 4) {
+        : (length < FEW_JOBS / 2 && !isWary) || waited < BEARABLE_WAIT.toNanos() / 4) {
       markClear(length, now);
-      return false;
+      return State.BEARABLE;
     }
-    stoodAt = now;
     long stood = joinedAt - clearAt;
-    if (isRelapse) {
-      return length > JOBS_KEPT && stood > RELAPSE_PATIENCE_NANOS && isLate(oldest, now);
+    if (isKnown) {
+      return length > JOBS_KEPT && stood > STALL_NANOS ? State.OVERLOADED : State.BEARABLE;
     }
-    return length >= FEW_JOBS
-        && waited > BEARABLE_WAIT.toNanos()
-        && joinedSinceClear > SMALL_BURST
-        && hasStoodTooLong(stood, oldest.ticket().statedTimeoutAt(oldest.since()));
+    if (waited <= BEARABLE_WAIT.toNanos() || length < (isWary ? JOBS_KEPT : FEW_JOBS)) {
+      return State.BEARABLE;
+    }
+    long timeout = oldest.ticket().statedTimeoutAt(oldest.since());
+    boolean grows =
+        growingFor > 0 && timeout <= USUAL_TIMEOUT_NANOS && (isShortOfCpu.getAsBoolean() || isHeldBack.getAsBoolean());
+    // A burst that trickles through a client's few connections must not pass for overload.
+    if ((isWary || joinedSinceClear > SMALL_BURST)
+        && (stood > patienceFor(timeout) || (grows && growingFor >= TRENDS_OF_GROWTH))) {
+      return State.OVERLOADED;
+    }
+    boolean canWait = waited < (timeout > 0 ? Math.min(timeout, PATIENCE.toNanos()) : PATIENCE.toNanos()) / 4 * 3;
+    return grows && canWait ? State.GROWING : State.BEARABLE;
   }
 
   void noteShed(long now) {
-    shed.happened(now);
+    goesOn.happened(now);
+    wary.happened(now);
   }
 
   static boolean isLate(FairQueue.Job job, long now) {
     return now - job.since() > LONGEST_WAIT.toNanos();
   }
 
-  /** A burst that trickles through a client's few connections must not pass for overload. */
-  private boolean hasStoodTooLong(long stood, long timeout) {
-    return stood > Math.clamp(timeout / 3 * 2, PATIENCE.toNanos(), MOST_PATIENCE.toNanos())
-        || (growingFor >= TRENDS_OF_GROWTH
-            && timeout <= USUAL_TIMEOUT_NANOS
-            && hasNothingToSpare.getAsBoolean());
+  private static long patienceFor(long timeout) {
+    return Math.clamp(timeout / 3 * 2, PATIENCE.toNanos(), MOST_PATIENCE.toNanos());
   }
 
   private void markClear(int length, long now) {
-    if (now - stoodAt > OVER_AFTER_NANOS && !hasNothingToSpare.getAsBoolean()) {
-      shed.forget();
-    }
     clearAt = now;
     joinedSinceClear = length;
     growingFor = 0;

@@ -16,7 +16,7 @@ class FairQueueTest {
   private static final long QUICK = MS / 10;
 
   private final Accounts accounts = new Accounts(new SimpleMeterRegistry());
-  private final FairQueue queue = new FairQueue(2, new Overload(() -> false));
+  private final FairQueue queue = new FairQueue(2, Overload.onlyLasting());
   private final List<Caller> callers = new ArrayList<>();
 
   /** Ahead of the real clock, by which a ticket expires. */

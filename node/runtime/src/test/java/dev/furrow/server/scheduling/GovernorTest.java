@@ -26,7 +26,10 @@ class GovernorTest {
     Callers all = cluster.add("team", teams, times * CAPACITY);
 
     cluster.run(ofMillis(600));
-    assertThat(all.takeTally().refused).isPositive();
+    Tally onset = all.takeTally();
+    assertThat(onset.refused).isPositive();
+    assertThat(onset.latencies.longStream().filter(nanos -> nanos > 25 * MS))
+        .hasSizeLessThan(onset.answered() / 10);
     cluster.run(ofSeconds(4));
     Tally during = all.takeTally();
     assertThat(during.answered()).isGreaterThan(4 * CAPACITY * 9 / 10);
@@ -98,15 +101,18 @@ class GovernorTest {
     Callers all = cluster.add("team", teams, 0.8 * CAPACITY);
     Node reader = cluster.nodes.getFirst();
     reader.streamNeeds = 0.7;
+    Tally whole = new Tally();
 
     for (int second = 0; second < 20; second++) {
       cluster.run(ofSeconds(1));
       assertThat(reader.streamLagMillis()).isLessThan(1_500);
       Tally tally = all.takeTally();
       assertThat(tally.answered()).isGreaterThan(CAPACITY / 8);
-      // Each door first bears a burst's worth, and they are overloaded one after another.
-      assertThat(tally.p99Millis()).isLessThan(second < 3 ? 300 : 30);
+      // The doors are overloaded one after another, and each first bears a burst's worth.
+      assertThat(second < 3 || tally.p99Millis() < 25).isTrue();
+      whole.latencies.addAll(tally.latencies);
     }
+    assertThat(whole.p99Millis()).isLessThan(50);
   }
 
   @ParameterizedTest
