@@ -1,5 +1,7 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.store.pacing.Background;
+
 /** Tells when one read has folded so much that it should leave a thread that others need. */
 public final class Effort {
   /** A few milliseconds. It is counted, not timed, so that a cold or paused node moves nothing. */
@@ -57,6 +59,7 @@ public final class Effort {
     spent += more;
     if (spent > LONG) {
       onLong.run();
+      Background.pace();
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.furrow.features.fold;
 
 import dev.furrow.core.Times;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.store.read.EntityEvents;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -53,24 +54,32 @@ public final class SharedFold {
       return false;
     }
     try {
-      if (live == null) {
-        if (isTooLarge(asOf, effort)) {
-          return false;
-        }
-        live = new LiveFold(plan, sizes, events, time, asOf);
-        isWorthWaitingFor = live.isWorthWaitingFor();
-      }
-      LiveFold.Result result = live.finish(fold, events, log, time, asOf);
-      if (result == LiveFold.Result.SPOILT || result == LiveFold.Result.TOO_LARGE) {
-        live = null;
-        restsUntil = result == LiveFold.Result.SPOILT ? restsUntil : asOf + REST_WHEN_TOO_LARGE;
-      }
-      isReady = result == LiveFold.Result.FINISHED;
-      return isReady;
+      // All of the key's scores wait for a fold that is being built.
+      return isReady
+          ? finishInTurn(fold, events, log, time, asOf)
+          : Background.UPKEEP.call(() -> true, () -> finishInTurn(fold, events, log, time, asOf));
     } finally {
       bytes = live == null ? 0 : live.bytes();
       turn.unlock();
     }
+  }
+
+  private boolean finishInTurn(
+      Fold fold, EntityEvents events, ChangeLog log, long time, long asOf) {
+    if (live == null) {
+      if (isTooLarge(asOf, fold.partials().effort())) {
+        return false;
+      }
+      live = new LiveFold(plan, sizes, events, time, asOf);
+      isWorthWaitingFor = live.isWorthWaitingFor();
+    }
+    LiveFold.Result result = live.finish(fold, events, log, time, asOf);
+    if (result == LiveFold.Result.SPOILT || result == LiveFold.Result.TOO_LARGE) {
+      live = null;
+      restsUntil = result == LiveFold.Result.SPOILT ? restsUntil : asOf + REST_WHEN_TOO_LARGE;
+    }
+    isReady = result == LiveFold.Result.FINISHED;
+    return isReady;
   }
 
   /** Finding that out again the usual way would take a tenth of a second for each read. */

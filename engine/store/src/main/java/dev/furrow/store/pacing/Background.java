@@ -68,6 +68,13 @@ public enum Background {
     }
   }
 
+  /** Lets this thread off what it has used since it last paid, which was no background work. */
+  public static void forgive() {
+    if (OF_THREAD.get() instanceof Slice slice) {
+      slice.begin();
+    }
+  }
+
   /**
    * Runs work at this rank, on this thread.
    *

@@ -394,7 +394,10 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
         && !exchange.route().changes
         && exchange.route().access != Access.PUBLIC) {
       boolean hindersOthers =
-          isOverloaded ? exchange.pass instanceof Exchange.Pass pass && LoopQueue.ofThisLoop().isHinderedByRefusing(pass.ticket().team()) : Governor.OF_PROCESS.isShortOfCpu();
+          isOverloaded
+              ? exchange.pass instanceof Exchange.Pass pass
+                  && LoopQueue.ofThisLoop().isHinderedByRefusing(pass.ticket().team())
+              : Governor.OF_PROCESS.isShortOfCpu();
       backoff = backoff == null ? new Backoff() : backoff;
       return backoff.refused(exchange.startedAt, System.nanoTime(), hindersOthers);
     }

@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Door {
   /** Enough to keep a disk busy. More would only queue there, where nothing can be shed. */
-  private static final int MOST_ON_DISK = 24;
+  private static final int MOST_ON_DISK = 96;
+
+  private static final int MOST_ON_DISK_OF_A_TEAM = 24;
+
+  /** A job that takes longer has met a pause, which its team must not pay for. */
+  private static final long LONGEST_JOB_NANOS = Duration.ofMillis(5).toNanos();
 
   /** What reading a request and sending its answer take, outside any turn. */
   private static final long SOCKET_NANOS = Duration.ofNanos(25_000).toNanos();
@@ -42,7 +47,9 @@ final class Door {
   Door(Governor governor, long now) {
     this.governor = governor;
     window = new DoorWindow(now);
-    queue = new FairQueue(MOST_ON_DISK, new Overload(governor::isShortOfCpu, window::isNarrowed));
+    queue =
+        new FairQueue(
+            MOST_ON_DISK_OF_A_TEAM, new Overload(governor::isShortOfCpu, window::isNarrowed));
     restedAt = now;
     reportedAt = now;
   }
@@ -53,10 +60,13 @@ final class Door {
     if (mayRefuse && queue.shedOne(now) instanceof FairQueue.Job shed) {
       return shed;
     }
-    FairQueue.Job job = rests(now) ? null : queue.next(window.hasRoom(now));
+    FairQueue.Job job =
+        rests(now) ? null : queue.next(window.hasRoom(now) && queue.underWay() < MOST_ON_DISK);
     if (job != null) {
       forLoop.note(now - job.since());
-      if (job.isAdmitted()) {
+      job.ticket().noteTurnOnALoop();
+      // Resumed work goes first, so it waits only for stalls, which no window could cure.
+      if (job.kind() == FairQueue.Kind.PART) {
         job.ticket().noteQueued(now - job.since());
       }
     }
@@ -74,7 +84,7 @@ final class Door {
   /** A job has run from {@code began} until now. */
   void ran(FairQueue.Job job, long began, long now) {
     long spent = now - began + SOCKET_NANOS;
-    queue.charge(job.ticket(), spent);
+    queue.charge(job.ticket(), Math.min(spent, LONGEST_JOB_NANOS));
     double share = governor.loopShare();
     if (share == 1) {
       restedAt = now;

@@ -48,12 +48,9 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
   private record Arrival(Ticket ticket, Runnable task, long nanos) {}
 
   /** A team's tasks. Threads that hand some in at the same moment may each pass a limit by one. */
-  private record Load(AtomicInteger waiting, AtomicInteger unfinished, Cores cores) {
+  private record Load(AtomicInteger waiting, AtomicInteger unfinished) {
     Load() {
-      this(
-          new AtomicInteger(),
-          new AtomicInteger(),
-          new Cores(Runtime.getRuntime().availableProcessors()));
+      this(new AtomicInteger(), new AtomicInteger());
     }
   }
 
@@ -84,10 +81,7 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
         size, new FairQueue(size - size / 4, Overload.onlyLasting()), longestLine, factory, null);
   }
 
-  /**
-   * The same, but whatever a team has beyond {@code share} tasks at once goes to {@code rest}. In
-   * both together, it computes on no more threads than there are cores.
-   */
+  /** The same, but whatever a team has beyond {@code share} tasks at once goes to {@code rest}. */
   public static FairPool prompt(int size, int share, ThreadFactory factory, FairPool rest) {
     return new FairPool(
         size,
@@ -154,15 +148,12 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
       throw new RejectedExecutionException();
     }
     Load load = loadOf(ticket);
-    if (overflow == null || ticket.team().equals(Ticket.CLUSTER.team())) {
+    if (overflow == null
+        || ticket.team().equals(Ticket.CLUSTER.team())
+        || load.unfinished().get() < overflow.share()) {
       enqueue(ticket, load, task);
-    } else if (load.unfinished().get() < overflow.share()) {
-      enqueue(ticket, load, () -> load.cores().run(task));
     } else {
-      // They may be a team's usual scores, on a node whose data is on disk.
-      overflow
-          .pool()
-          .execute(ticket, () -> Background.BULK.run(() -> true, () -> load.cores().run(task)));
+      overflow.pool().execute(ticket, task);
     }
   }
 
@@ -242,7 +233,11 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
           queue.charge(job.ticket(), spent - ADVANCE_NANOS);
         }
       }
-      Background.pace();
+      if (job.ticket().hasHadATurnOnALoop()) {
+        Background.forgive(); // It is a usual score that needed a disk or a model's process.
+      } else {
+        Background.pace();
+      }
     }
   }
 

@@ -22,10 +22,17 @@ final class FairQueue {
 
   private static final long HALF_LIFE_NANOS = Duration.ofMillis(500).toNanos();
 
-  /**
-   * @param isAdmitted whether its request has passed a door, on this node or another
-   */
-  record Job(Ticket ticket, Runnable task, long since, boolean isAdmitted) {}
+  enum Kind {
+    NEW,
+
+    /** A part or forward of a request that has passed a door, on this node or another. */
+    PART,
+
+    /** It has had a turn here already. */
+    RESUMED
+  }
+
+  record Job(Ticket ticket, Runnable task, long since, Kind kind) {}
 
   private static final class Line {
     final Deque<Job> fresh = new ArrayDeque<>();
@@ -44,6 +51,7 @@ final class FairQueue {
   private final Map<Account, Line> lines = new HashMap<>();
   private final List<Line> waiting = new ArrayList<>();
   private int fresh;
+  private int underWay;
 
   /** As {@link #shedOne} found it, for the one job that follows. */
   private Overload.State state = Overload.State.BEARABLE;
@@ -51,7 +59,6 @@ final class FairQueue {
   /** What the busy teams have had. */
   private long level;
 
-  private long mostSpentLately;
   private final Lately halved = new Lately(HALF_LIFE_NANOS);
 
   /**
@@ -70,20 +77,19 @@ final class FairQueue {
     if (!halved.holdsAt(now)) {
       halved.happened(now);
       lines.values().forEach(line -> line.spentLately /= 2);
-      mostSpentLately /= 2;
     }
     fresh++;
-    join(ticket).fresh.addLast(new Job(ticket, task, now, false));
+    join(ticket).fresh.addLast(new Job(ticket, task, now, Kind.NEW));
   }
 
   /** For a part of a request that another node has admitted. */
   void addAdmitted(Ticket ticket, Runnable task, long now) {
-    join(ticket).admitted.addLast(new Job(ticket, task, now, true));
+    join(ticket).admitted.addLast(new Job(ticket, task, now, Kind.PART));
   }
 
   /** For work that has had a turn here already. */
   void resume(Ticket ticket, Runnable task, long now) {
-    join(ticket).admitted.addFirst(new Job(ticket, task, now, true));
+    join(ticket).admitted.addFirst(new Job(ticket, task, now, Kind.RESUMED));
   }
 
   /** The next job, if any may run. One that is shed runs too, as far as its ticket's check. */
@@ -147,18 +153,27 @@ final class FairQueue {
     return first;
   }
 
-  /** Under overload, a late job of a team that has lately had half as much as any other. */
+  /**
+   * Under overload, a late job of a team that has lately had half as much as the usual job's team.
+   */
   @Nullable Job shedOne(long now) {
     if (overload == null) {
       return null;
     }
-    state = oldestNew() instanceof Job oldest ? overload.judge(fresh, oldest, now) : Overload.State.BEARABLE;
+    state =
+        oldestNew() instanceof Job oldest
+            ? overload.judge(fresh, oldest, now)
+            : Overload.State.BEARABLE;
     if (state != Overload.State.OVERLOADED) {
       return null;
     }
+    long usual = 0;
+    for (Line line : waiting) {
+      usual += line.spentLately * line.fresh.size() / fresh;
+    }
     for (Line line : waiting) {
       if (line.fresh.peek() instanceof Job first
-          && 2 * line.spentLately >= mostSpentLately
+          && 2 * line.spentLately >= usual
           && Overload.isLate(first, now)
           && first.ticket().shed()) {
         overload.noteShed(now);
@@ -189,17 +204,23 @@ final class FairQueue {
 
   void begin(Ticket ticket) {
     lineOf(ticket).underWay++;
+    underWay++;
   }
 
   void end(Ticket ticket) {
     lineOf(ticket).underWay--;
+    underWay--;
   }
 
   void charge(Ticket ticket, long nanos) {
     Line line = lineOf(ticket);
     line.spent += nanos;
     line.spentLately += nanos;
-    mostSpentLately = Math.max(mostSpentLately, line.spentLately);
+  }
+
+  /** Of all teams. */
+  int underWay() {
+    return underWay;
   }
 
   /** How many new jobs wait. */
@@ -213,7 +234,7 @@ final class FairQueue {
   }
 
   private Job taken(Line line, Job job) {
-    fresh -= job.isAdmitted() ? 0 : 1;
+    fresh -= job.kind() == Kind.NEW ? 1 : 0;
     if (line.isEmpty()) {
       waiting.remove(line);
     }

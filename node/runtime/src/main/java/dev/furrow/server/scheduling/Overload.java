@@ -94,8 +94,9 @@ final class Overload {
     if (length == 0) {
       markClear(0, now);
     } else if (now - trendBeganAt >= TREND_NANOS) {
-      // One level span may be chance. A queue that keeps its length has callers that wait.
-      boolean grew = length - lengthBefore > joinedInTrend / LEFT_ONE_IN;
+      // A queue keeps its length once its callers have no connection left, or wait for answers.
+      int leftOver = joinedInTrend / LEFT_ONE_IN;
+      boolean grew = length - lengthBefore > (wary.holdsAt(now) ? -leftOver : leftOver);
       growingFor = grew ? Math.min(growingFor + 1, TRENDS_OF_GROWTH) : Math.max(growingFor - 1, 0);
       beginTrend(length, now);
     }
@@ -124,13 +125,16 @@ final class Overload {
     }
     long timeout = oldest.ticket().statedTimeoutAt(oldest.since());
     boolean grows =
-        growingFor > 0 && timeout <= USUAL_TIMEOUT_NANOS && (isShortOfCpu.getAsBoolean() || isHeldBack.getAsBoolean());
+        growingFor > 0
+            && timeout <= USUAL_TIMEOUT_NANOS
+            && (isShortOfCpu.getAsBoolean() || isHeldBack.getAsBoolean());
     // A burst that trickles through a client's few connections must not pass for overload.
     if ((isWary || joinedSinceClear > SMALL_BURST)
         && (stood > patienceFor(timeout) || (grows && growingFor >= TRENDS_OF_GROWTH))) {
       return State.OVERLOADED;
     }
-    boolean canWait = waited < (timeout > 0 ? Math.min(timeout, PATIENCE.toNanos()) : PATIENCE.toNanos()) / 4 * 3;
+    boolean canWait =
+        waited < (timeout > 0 ? Math.min(timeout, PATIENCE.toNanos()) : PATIENCE.toNanos()) / 4 * 3;
     return grows && canWait ? State.GROWING : State.BEARABLE;
   }
 

@@ -40,6 +40,9 @@ public final class Ticket {
   /** Threads race on this, and may lose a figure, which only steers a {@link DoorWindow}. */
   private long longestQueueNanos;
 
+  /** A pool's threads see it, since the loop hands them the work afterwards. */
+  private boolean hadATurnOnALoop;
+
   private Ticket(
       Account team,
       @Nullable Ticket parent,
@@ -169,6 +172,15 @@ public final class Ticket {
 
   public long longestQueueNanos() {
     return longestQueueNanos;
+  }
+
+  void noteTurnOnALoop() {
+    hadATurnOnALoop = true;
+  }
+
+  /** If so, a door has let it in, and only what takes long in it is background work. */
+  boolean hasHadATurnOnALoop() {
+    return hadATurnOnALoop || (parent != null && parent.hasHadATurnOnALoop());
   }
 
   /** Whether it was refused for being one too many. */

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.furrow.core.Futures;
 import dev.furrow.store.ArchiveWaits;
+import dev.furrow.store.pacing.Background;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -76,6 +77,22 @@ class FairPoolTest {
           .withThrowableThat()
           .withMessageContaining("given up");
     }
+  }
+
+  @Test
+  void bulkThreadsPayForTheirTasksButNotForThoseThatADoorLetIn() {
+    Ticket admitted = Ticket.forChange(accounts.ofTeam("scoring"));
+    admitted.noteTurnOnALoop();
+    try (FairPool pool = FairPool.patient(1, 100, Background.BULK.threads("test"))) {
+      assertThat(chargedFor(pool, Ticket.forChange(accounts.ofTeam("training")))).isPositive();
+      assertThat(chargedFor(pool, admitted)).isZero();
+    }
+  }
+
+  private static long chargedFor(FairPool pool, Ticket ticket) {
+    var _ = pool.run(ticket, Background.BULK.cpu()::takeUsed).join();
+    pool.execute(ticket, () -> LockSupport.parkNanos(2_000_000));
+    return pool.run(ticket, Background.BULK.cpu()::takeUsed).join();
   }
 
   /** As when the thread that has the queue yields, and gets no core. */

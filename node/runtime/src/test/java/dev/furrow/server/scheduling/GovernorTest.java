@@ -44,6 +44,22 @@ class GovernorTest {
     assertThat(after.p99Millis()).isLessThan(5);
   }
 
+  /** A pause falls into some team's turn, which then seems to have had far more than all others. */
+  @Test
+  void pausesDuringAnOverloadDelayOnlyTheRequestsThatMeetThem() {
+    SimulatedCluster cluster = new SimulatedCluster(10);
+    Callers all = cluster.add("team", 60, 1.5 * CAPACITY);
+    cluster.run(ofSeconds(1));
+
+    for (int pause = 0; pause < 5; pause++) {
+      cluster.nodes.forEach(node -> node.pausedUntil = cluster.now + 100 * MS);
+      cluster.run(ofMillis(400));
+      all.takeTally();
+      cluster.run(ofMillis(300));
+      assertThat(all.takeTally().p99Millis()).isLessThan(25);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 60})
   void pausesAndBurstsAtOrdinaryLoadLoseNoRequest(int teams) {
