@@ -9,7 +9,7 @@ import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.core.rows.Texts;
+import dev.furrow.core.rows.TextColumn;
 import dev.furrow.store.block.StringDictionary;
 import dev.furrow.store.engine.Storage;
 import java.io.IOException;
@@ -92,7 +92,7 @@ class PurgeTest {
   @Test
   void aTextThatArrivesWhileTheRunsAreSearchedIsKept() {
     StringDictionary dictionary = new StringDictionary();
-    Texts texts =
+    TextColumn texts =
         Written.batch(
                 List.of(FieldType.STRING), List.of(row(OTHER, "late"), row(OTHER, "x".repeat(40))))
             .texts(0);
@@ -102,7 +102,7 @@ class PurgeTest {
     BitSet unused = dictionary.doubtAll();
 
     long[] code = {0};
-    dictionary.findUsual(texts, 0, 1, code, 0);
+    dictionary.findUsual(texts.values(), 0, 1, code, 0);
     if (code[0] == StringDictionary.NO_CODE) {
       dictionary.encode(texts.bytes(), texts.offset(0), texts.length(0), 9);
     }

@@ -2,9 +2,11 @@ package dev.furrow.store;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
@@ -148,7 +150,9 @@ final class RowsBenchmark {
     }
     List<byte[]> entries =
         builder.build().splitByShard(ShardMap.of(SHARDS)).stream()
-            .map(part -> new ShardWrite(TABLE, LoadState.STREAMED, part, List.of()).encode())
+            .map(
+                part ->
+                    new ShardWrite(TABLE, LoadState.STREAMED, part, List.of()).encode(Level.NEWEST))
             .toList();
     position++;
     events += rows;
@@ -175,7 +179,17 @@ final class RowsBenchmark {
       row.set(7, random.nextInt(100) < 85 ? 0 : random.nextInt(91));
     }
     long merchant = (long) (100 * Math.pow(1001, random.nextDouble())) - 100;
+    row.provenance(recordOf(borrower));
     return row.setString(MERCHANT, "merchant-" + merchant);
+  }
+
+  /** From a producer with a partitioner of its own. */
+  private Provenance recordOf(long borrower) {
+    long writtenAt = now - 100 * Times.MILLISECOND - random.nextInt(50_000);
+    return new Provenance(Provenance.Kind.ROW, 1, (int) (borrower % 4), 0, events, writtenAt, 0)
+        .judged(Provenance.Clock.TRUSTED, Provenance.KeyRole.NONE)
+        .inTurn(true)
+        .asPlain(Provenance.Kind.EVENT);
   }
 
   private double diskBytes() {

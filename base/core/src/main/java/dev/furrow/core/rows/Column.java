@@ -8,19 +8,12 @@ import java.util.BitSet;
 final class Column {
   private static final long[] NO_VALUES = {};
   private static final byte[] NO_TEXT = {};
-  private static final Texts NO_TEXTS = new Texts(0);
+  private static final TextColumn NO_TEXTS = TextColumn.empty(1);
 
   final boolean textual;
   final BitSet nulls;
-  final Texts texts;
+  final TextColumn texts;
   long[] values;
-
-  Column(FieldType type, int capacity) {
-    textual = type.kind() == FieldType.Kind.STRING;
-    nulls = new BitSet();
-    texts = textual ? new Texts(capacity) : NO_TEXTS;
-    values = textual ? NO_VALUES : new long[capacity];
-  }
 
   Column(BitSet nulls, long[] values) {
     this.textual = false;
@@ -29,15 +22,28 @@ final class Column {
     this.values = values;
   }
 
-  Column(BitSet nulls, Texts texts) {
+  Column(BitSet nulls, TextColumn texts) {
     this.textual = true;
     this.nulls = nulls;
     this.texts = texts;
     this.values = NO_VALUES;
   }
 
-  Column withNulls(BitSet rows, FieldType type, int size) {
-    Column copy = new Column(type, size);
+  static Column empty(FieldType type, int capacity) {
+    return type.kind() == FieldType.Kind.STRING
+        ? new Column(new BitSet(), TextColumn.empty(capacity))
+        : new Column(new BitSet(), new long[capacity]);
+  }
+
+  /** An empty one for more rows of the same field. */
+  Column successor(int capacity) {
+    return textual
+        ? new Column(new BitSet(), texts.successor(capacity))
+        : new Column(new BitSet(), new long[capacity]);
+  }
+
+  Column withNulls(BitSet rows, int size) {
+    Column copy = successor(size);
     for (int row = 0; row < size; row++) {
       if (rows.get(row) || nulls.get(row)) {
         copy.addNull(row);

@@ -1,10 +1,7 @@
 package dev.furrow.core.rows;
 
 import dev.furrow.core.Bytes;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -13,9 +10,6 @@ import java.util.Arrays;
  */
 @SuppressWarnings({"ArrayRecordComponent", "ByteBufferBackingArray"}) // A view; never compared.
 record PackedNumbers(byte[] bytes, int start, int width, long mask, long least) {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
   static void write(long[] values, int size, Bytes.Writer out) {
     long least = size == 0 ? 0 : values[0];
     long greatest = least;
@@ -30,7 +24,7 @@ record PackedNumbers(byte[] bytes, int start, int width, long mask, long least) 
     int start = buffer.position();
     // Each write's unused high bytes are overwritten by the next.
     for (int row = 0; width > 0 && row < size; row++) {
-      WORDS.set(bytes, start + row * width, values[row] - least);
+      Words.set(bytes, start + row * width, values[row] - least);
     }
     buffer.position(start + size * width);
   }
@@ -55,13 +49,28 @@ record PackedNumbers(byte[] bytes, int start, int width, long mask, long least) 
   }
 
   long get(int row) {
-    return least + ((long) WORDS.get(bytes, start + row * width) & mask);
+    return least + (Words.get(bytes, start + row * width) & mask);
+  }
+
+  void copy(int from, int to, long[] target, int offset) {
+    for (int row = from, at = start + from * width; row < to; row++, at += width) {
+      target[offset + row - from] = least + (Words.get(bytes, at) & mask);
+    }
+  }
+
+  /** The first row in {@code (from, to)} that differs from that one, or else {@code to}. */
+  int endOfEqual(int from, int to) {
+    int row = width == 0 ? to : from + 1;
+    while (row < to && get(row) == get(from)) {
+      row++;
+    }
+    return row;
   }
 
   long[] toArray(int size) {
     long[] values = new long[size];
-    for (int row = 0; (width > 0 || least != 0) && row < size; row++) {
-      values[row] = get(row);
+    if (width > 0 || least != 0) {
+      copy(0, size, values, 0);
     }
     return values;
   }

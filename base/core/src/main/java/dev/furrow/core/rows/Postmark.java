@@ -12,12 +12,12 @@ public record Postmark(long cell, long acceptedAt) {
   private static final int PARTITION_MASK = (1 << 16) - 1;
   private static final int DELAY_SHIFT = 17;
 
-  public static long cellOf(Provenance record, long acceptedAt) {
-    long writtenAt =
-        record.isPosted() ? acceptedAt : Math.min(Math.max(0, record.writtenAt()), acceptedAt);
-    return ((acceptedAt - writtenAt) / Times.SECOND) << DELAY_SHIFT
-        | (long) ((record.partition() + 1) & PARTITION_MASK) << 1
-        | (record.clock() == Provenance.Clock.TRUSTED ? 1 : 0);
+  /** Takes those parts of a {@link Provenance}. */
+  public static long cellOf(int partition, long writtenAt, boolean isTrusted, long acceptedAt) {
+    long delay = partition < 0 ? 0 : Math.max(0, acceptedAt - Math.max(0, writtenAt));
+    return (delay / Times.SECOND) << DELAY_SHIFT
+        | (long) ((partition + 1) & PARTITION_MASK) << 1
+        | (isTrusted ? 1 : 0);
   }
 
   /** Negative for a posted row. */

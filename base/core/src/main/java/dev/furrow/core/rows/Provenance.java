@@ -87,6 +87,10 @@ public record Provenance(
   /** Which of them is its offset. */
   public static final int OFFSET_CELL = 4;
 
+  static final int TRAITS_CELL = 0;
+  static final int PARTITION_CELL = 2;
+  static final int WRITTEN_AT_CELL = 5;
+
   /** For a change that came from no topic, as a client sends it. */
   public static final Provenance POSTED =
       new Provenance(Kind.CHANGE, 0, -1, 0, 0, Times.BEGINNING, NO_KEY);
@@ -151,15 +155,27 @@ public record Provenance(
     return all.get((int) index);
   }
 
-  @SuppressWarnings("EnumOrdinal") // Each promises its order.
   public long[] cells() {
-    long traits =
-        kind.ordinal()
-            | clock.ordinal() << 4
-            | role.ordinal() << 8
-            | (isInTurn ? IN_TURN : 0)
-            | (isPartial ? PARTIAL : 0);
-    return new long[] {traits, topic, partition, epoch, offset, writtenAt, key};
+    return new long[] {traits(), topic, partition, epoch, offset, writtenAt, key};
+  }
+
+  void writeCells(byte[] target, int at) {
+    Words.set(target, at, traits());
+    Words.set(target, at + Long.BYTES, topic);
+    Words.set(target, at + 2 * Long.BYTES, partition);
+    Words.set(target, at + 3 * Long.BYTES, epoch);
+    Words.set(target, at + 4 * Long.BYTES, offset);
+    Words.set(target, at + 5 * Long.BYTES, writtenAt);
+    Words.set(target, at + 6 * Long.BYTES, key);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Each promises its order.
+  private long traits() {
+    return kind.ordinal()
+        | clock.ordinal() << 4
+        | role.ordinal() << 8
+        | (isInTurn ? IN_TURN : 0)
+        | (isPartial ? PARTIAL : 0);
   }
 
   public Provenance as(Kind other) {

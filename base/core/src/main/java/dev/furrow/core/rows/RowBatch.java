@@ -46,11 +46,10 @@ public final class RowBatch {
   final Texts entities;
   final long[] hashes;
   final long[] times;
-  final long[] numericIds;
-  final Texts textIds;
+  final IdColumn ids;
   final BitSet retractions;
   final long @Nullable [] availableAt;
-  final @Nullable Provenance @Nullable [] provenances;
+  final @Nullable ProvenanceColumn provenances;
   final ChangeStamp @Nullable [] stamps;
   final Column[] columns;
 
@@ -60,11 +59,10 @@ public final class RowBatch {
       Texts entities,
       long[] hashes,
       long[] times,
-      long[] numericIds,
-      Texts textIds,
+      IdColumn ids,
       BitSet retractions,
       long @Nullable [] availableAt,
-      @Nullable Provenance @Nullable [] provenances,
+      @Nullable ProvenanceColumn provenances,
       ChangeStamp @Nullable [] stamps,
       Column[] columns) {
     this.types = types;
@@ -72,8 +70,7 @@ public final class RowBatch {
     this.entities = entities;
     this.hashes = hashes;
     this.times = times;
-    this.numericIds = numericIds;
-    this.textIds = textIds;
+    this.ids = ids;
     this.retractions = retractions;
     this.availableAt = availableAt;
     this.provenances = provenances;
@@ -99,8 +96,8 @@ public final class RowBatch {
   }
 
   public byte[] encode() {
-    Bytes.Writer out = new Bytes.Writer(RowCodec.likelySize(this));
-    RowCodec.write(this, out);
+    Bytes.Writer out = new Bytes.Writer(RowCodec.likelySize(this, false));
+    RowCodec.write(this, out, false);
     return out.toArray();
   }
 
@@ -134,21 +131,20 @@ public final class RowBatch {
   }
 
   public boolean hasTextId(int row) {
-    return textIds.length(row) > 0;
+    return ids.isText(row);
   }
 
   /** 0 where the id is a text. */
   public long numericId(int row) {
-    return numericIds[row];
+    return ids.number(row);
   }
 
-  /** Empty where the id is a number. */
-  public Texts textIds() {
-    return textIds;
+  public IdColumn ids() {
+    return ids;
   }
 
   public String idText(int row) {
-    return hasTextId(row) ? textIds.string(row) : Long.toString(numericIds[row]);
+    return ids.text(row);
   }
 
   /** A retraction is null in every field. */
@@ -172,7 +168,17 @@ public final class RowBatch {
   }
 
   public @Nullable Provenance provenance(int row) {
-    return provenances == null ? null : provenances[row];
+    return provenances == null ? null : provenances.get(row);
+  }
+
+  public @Nullable ProvenanceColumn provenances() {
+    return provenances;
+  }
+
+  /** The first retraction from this row on, or else {@link #size}. */
+  public int nextRetraction(int from) {
+    int row = retractions.nextSetBit(from);
+    return row < 0 ? size : row;
   }
 
   /** Whether its rows are a mirror's. Then all have a {@link #stamp}. */
@@ -186,11 +192,7 @@ public final class RowBatch {
 
   /** The same rows, with other provenances. */
   public RowBatch withProvenances(IntFunction<@Nullable Provenance> ofRow) {
-    @Nullable Provenance[] all = new Provenance[size];
-    for (int row = 0; row < size; row++) {
-      all[row] = ofRow.apply(row);
-    }
-    return with(availableAt, all);
+    return with(availableAt, ProvenanceColumn.of(size, ofRow));
   }
 
   /** A source's posted rows, so that they take their place among its records. */
@@ -202,34 +204,22 @@ public final class RowBatch {
   }
 
   /** The same rows, with other values of {@link #availableAt} and {@link #provenance}. */
-  public RowBatch with(long @Nullable [] cells, @Nullable Provenance @Nullable [] all) {
+  public RowBatch with(long @Nullable [] cells, @Nullable ProvenanceColumn all) {
     return new RowBatch(
-        types,
-        size,
-        entities,
-        hashes,
-        times,
-        numericIds,
-        textIds,
-        retractions,
-        cells,
-        all,
-        stamps,
-        columns);
+        types, size, entities, hashes, times, ids, retractions, cells, all, stamps, columns);
   }
 
   /** The same rows, of which some are null in a field. */
   RowBatch withNulls(int field, BitSet rows) {
     Column[] others = columns.clone();
-    others[field] = columns[field].withNulls(rows, types.get(field), size);
+    others[field] = columns[field].withNulls(rows, size);
     return new RowBatch(
         types,
         size,
         entities,
         hashes,
         times,
-        numericIds,
-        textIds,
+        ids,
         retractions,
         availableAt,
         provenances,
@@ -262,7 +252,7 @@ public final class RowBatch {
   }
 
   /** A string field. */
-  public Texts texts(int field) {
+  public TextColumn texts(int field) {
     return columns[field].texts;
   }
 
@@ -314,14 +304,13 @@ public final class RowBatch {
   public static final class Builder {
     private final List<FieldType> types;
     private final Texts entities;
-    private final Texts textIds;
+    private final IdColumn ids;
     private final BitSet retractions = new BitSet();
     private final Column[] columns;
     private long[] hashes;
     private long[] times;
-    private long[] numericIds;
     private long @Nullable [] availableAt;
-    private @Nullable Provenance @Nullable [] provenances;
+    private ProvenanceColumn.@Nullable Builder provenances;
     private ChangeStamp @Nullable [] stamps;
     private int size;
     private long textBytes;
@@ -331,27 +320,27 @@ public final class RowBatch {
     }
 
     public Builder(List<FieldType> types, int expectedRows) {
-      int capacity = Math.max(1, expectedRows);
+      this(types, Math.max(1, expectedRows), null);
+    }
+
+    private Builder(List<FieldType> types, int capacity, @Nullable RowBatch model) {
       this.types = List.copyOf(types);
-      entities = new Texts(capacity);
-      textIds = new Texts(new byte[0], new int[capacity + 1], 0);
+      entities = model == null ? new Texts(capacity) : model.entities.successor(capacity);
+      ids = new IdColumn(capacity);
       hashes = new long[capacity];
       times = new long[capacity];
-      numericIds = new long[capacity];
       columns = new Column[types.size()];
-      Arrays.setAll(columns, field -> new Column(this.types.get(field), capacity));
+      Arrays.setAll(
+          columns,
+          field ->
+              model == null
+                  ? Column.empty(this.types.get(field), capacity)
+                  : model.columns[field].successor(capacity));
     }
 
     /** For about as many rows as another batch has, with texts as long. */
     public static Builder like(RowBatch earlier) {
-      Builder builder = new Builder(earlier.types, earlier.size + earlier.size / 4);
-      builder.textIds.expectAsMuchAs(earlier.textIds);
-      for (int field = 0; field < earlier.columns.length; field++) {
-        if (earlier.columns[field].textual) {
-          builder.columns[field].texts.expectAsMuchAs(earlier.texts(field));
-        }
-      }
-      return builder;
+      return new Builder(earlier.types, earlier.size + earlier.size / 4 + 2, earlier);
     }
 
     public int size() {
@@ -363,17 +352,19 @@ public final class RowBatch {
       int cells =
           columns.length
               + KEY_COLUMNS
-              + (provenances == null ? 0 : Provenance.CELLS)
+              + (hasProvenances() ? Provenance.CELLS : 0)
               + (stamps == null ? 0 : ChangeStamp.CELLS);
       return textBytes + (long) size * Long.BYTES * cells;
     }
 
     public Builder add(Row row) {
-      begin(row.entityHash, row.eventTime, row.numericId, row.retraction, row.availableAt);
-      setProvenance(row.provenance);
+      begin(row.entityHash, row.eventTime, row.retraction, row.availableAt);
+      if (row.provenance != null) {
+        provenances().set(size, row.provenance);
+      }
       setStamp(row.stamp);
-      addText(entities, row.entity.bytes, row.entity.offset, row.entity.length);
-      addText(textIds, row.textId.bytes, row.textId.offset, row.textId.length);
+      addKey(row.entity.bytes, row.entity.offset, row.entity.length);
+      textBytes += ids.add(row.numericId, row.textId.bytes, row.textId.offset, row.textId.length);
       for (int field = 0; field < columns.length; field++) {
         Column column = columns[field];
         if (row.retraction || !row.present[field]) {
@@ -396,27 +387,30 @@ public final class RowBatch {
 
     /** The same with another value in the cell of {@link #availableAt}. */
     public Builder add(RowBatch from, int row, long cell) {
-      copyText(textIds, from.textIds, row);
-      return addBesideTextId(from, row, from.numericIds[row], cell);
+      textBytes += ids.add(from.ids, row);
+      return addBesideId(from, row, cell);
     }
 
     /** The same as a view's row. */
     public Builder addWithoutId(RowBatch from, int row, long cell) {
-      addText(textIds, from.textIds.bytes(), 0, 0);
-      return addBesideTextId(from, row, 0, cell);
+      ids.add(0);
+      return addBesideId(from, row, cell);
     }
 
-    private Builder addBesideTextId(RowBatch from, int row, long id, long cell) {
-      begin(from.hashes[row], from.times[row], id, from.isRetraction(row), cell);
-      setProvenance(from.provenance(row));
+    private Builder addBesideId(RowBatch from, int row, long cell) {
+      begin(from.hashes[row], from.times[row], from.isRetraction(row), cell);
+      if (from.provenances != null) {
+        provenances().set(size, from.provenances, row);
+      }
       setStamp(from.hasStamps() ? from.stamp(row) : null);
-      copyText(entities, from.entities, row);
+      addKey(from.entities.bytes(), from.entities.offset(row), from.entities.length(row));
       for (int field = 0; field < columns.length; field++) {
         Column column = columns[field];
         if (from.isNull(field, row)) {
           column.addNull(size);
         } else if (column.textual) {
-          copyText(column.texts, from.texts(field), row);
+          TextColumn texts = from.texts(field);
+          addText(column.texts, texts.bytes(), texts.offset(row), texts.length(row));
         } else {
           column.values[size] = from.value(field, row);
         }
@@ -432,22 +426,20 @@ public final class RowBatch {
           entities,
           hashes,
           times,
-          numericIds,
-          textIds,
+          ids,
           retractions,
           availableAt,
-          provenances,
+          hasProvenances() ? provenances().build() : null,
           stamps,
           columns);
     }
 
-    private void begin(long hash, long time, long id, boolean retraction, long available) {
+    private void begin(long hash, long time, boolean retraction, long available) {
       if (size == hashes.length) {
         grow(2 * size);
       }
       hashes[size] = hash;
       times[size] = time;
-      numericIds[size] = id;
       if (retraction) {
         retractions.set(size);
       }
@@ -460,11 +452,15 @@ public final class RowBatch {
       }
     }
 
-    private void setProvenance(@Nullable Provenance record) {
-      if (record != null) {
-        provenances = provenances == null ? new Provenance[hashes.length] : provenances;
-        provenances[size] = record;
+    private boolean hasProvenances() {
+      return provenances != null && !provenances.isEmpty();
+    }
+
+    private ProvenanceColumn.Builder provenances() {
+      if (provenances == null) {
+        provenances = new ProvenanceColumn.Builder(hashes.length);
       }
+      return provenances;
     }
 
     private void setStamp(@Nullable ChangeStamp stamp) {
@@ -478,12 +474,8 @@ public final class RowBatch {
       if (stamps != null) {
         stamps = Arrays.copyOf(stamps, capacity);
       }
-      if (provenances != null) {
-        provenances = Arrays.copyOf(provenances, capacity);
-      }
       hashes = Arrays.copyOf(hashes, capacity);
       times = Arrays.copyOf(times, capacity);
-      numericIds = Arrays.copyOf(numericIds, capacity);
       if (availableAt != null) {
         availableAt = Arrays.copyOf(availableAt, capacity);
       }
@@ -492,11 +484,12 @@ public final class RowBatch {
       }
     }
 
-    private void copyText(Texts to, Texts from, int row) {
-      addText(to, from.bytes(), from.offset(row), from.length(row));
+    private void addKey(byte[] bytes, int offset, int length) {
+      entities.add(bytes, offset, length);
+      textBytes += length;
     }
 
-    private void addText(Texts to, byte[] bytes, int offset, int length) {
+    private void addText(TextColumn to, byte[] bytes, int offset, int length) {
       to.add(bytes, offset, length);
       textBytes += length;
     }

@@ -121,12 +121,12 @@ public final class RowChecks {
         || (record != null && (idColumn == null || !record.equals(Provenance.POSTED)))) {
       throw FurrowException.badInput("only a topic's reader can say which record a row is from");
     }
+    Texts ids = rows.ids.spelt();
     if (idColumn == null) {
       if (rows.hasTextId(row) || rows.numericId(row) != 0) {
         throw FurrowException.badInput("a stored view's rows have no id");
       }
-    } else if (rows.hasTextId(row)) {
-      Texts ids = rows.textIds;
+    } else if (ids != null && rows.hasTextId(row)) {
       if (rows.numericId(row) != 0
           || !isKey(ids, row, RowBatch.MAX_ID_BYTES)
           || EventIds.isNumeric(ids.bytes(), ids.offset(row), ids.length(row))) {
@@ -144,7 +144,9 @@ public final class RowChecks {
       valid =
           !rows.isRetraction(row)
               && switch (field.type().kind()) {
-                case STRING -> isText(column.texts, row, RowReader.MAX_TEXT_BYTES);
+                case STRING ->
+                    isText(
+                        column.texts.values(), column.texts.valueOf(row), RowReader.MAX_TEXT_BYTES);
                 case DOUBLE -> Double.isFinite(Double.longBitsToDouble(column.values[row]));
                 case BOOLEAN -> column.values[row] >>> 1 == 0;
                 case TIMESTAMP -> isTime(column.values[row]);

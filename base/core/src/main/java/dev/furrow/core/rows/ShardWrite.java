@@ -3,6 +3,7 @@ package dev.furrow.core.rows;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.HashRange;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import java.util.ArrayList;
@@ -241,9 +242,17 @@ public record ShardWrite(
     return new ShardWrite(tableId, loadId, RowBatch.EMPTY, List.of());
   }
 
+  /** In a form that every release which may be running can read. */
   public byte[] encode() {
+    return encode(Level.OLDEST_RUN);
+  }
+
+  /** For the log of a cluster at some level. */
+  public byte[] encode(Level level) {
+    boolean isCompact = level.isAtLeast(Level.V0_6);
     Bytes.Writer out =
-        new Bytes.Writer(36 * (1 + marks.size() + riders.size()) + RowCodec.likelySize(rows));
+        new Bytes.Writer(
+            36 * (1 + marks.size() + riders.size()) + RowCodec.likelySize(rows, isCompact));
     if (sealedChanges.size() > 0) {
       out.int8(WITH_SEALED).sized(sealedChanges.encode());
     }
@@ -266,7 +275,7 @@ public record ShardWrite(
       out.int8(marks.stream().anyMatch(LaneMark::startsAnywhere) ? SECOND_VERSION : THIRD_VERSION);
     }
     writeMarks(marks, out.int64(deadline).varint(tableId).varint(loadId));
-    RowCodec.write(rows, out);
+    RowCodec.write(rows, out, isCompact);
     return out.toArray();
   }
 
@@ -310,7 +319,7 @@ public record ShardWrite(
     return new ShardWrite(
         tableId,
         loadId,
-        RowCodec.readWhole(in),
+        RowCodec.readLogged(in),
         marks,
         deadline,
         fieldsKnown,

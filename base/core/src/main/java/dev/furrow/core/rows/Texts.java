@@ -2,23 +2,21 @@ package dev.furrow.core.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import dev.furrow.core.Bytes;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** A column of UTF-8 texts, end to end in one array. A row without a text has an empty one. */
 public final class Texts {
   private static final int SHORT = 2 * Long.BYTES;
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final byte[] NO_TEXT = {};
 
   private byte[] bytes;
   private int[] starts;
   private int size;
 
   Texts(int capacity) {
-    this(new byte[10 * capacity], new int[capacity + 1], 0);
+    this(new byte[10 * capacity + SHORT], new int[capacity + 1], 0);
   }
 
   /** {@code starts} has one more entry than there are texts. */
@@ -53,10 +51,14 @@ public final class Texts {
     return starts[size] - starts[0];
   }
 
-  /** Call it while there are none. */
-  void expectAsMuchAs(Texts other) {
-    int length = other.totalLength() + other.totalLength() / 4 + SHORT;
-    bytes = bytes.length < length ? new byte[length] : bytes;
+  public int size() {
+    return size;
+  }
+
+  /** An empty one, with room for texts as long as these. */
+  Texts successor(int capacity) {
+    long length = (long) totalLength() * capacity / Math.max(1, size) + SHORT;
+    return new Texts(new byte[Math.toIntExact(length)], new int[capacity + 1], 0);
   }
 
   void add(byte[] source, int offset, int length) {
@@ -69,11 +71,48 @@ public final class Texts {
     }
     if (length <= SHORT && offset + SHORT <= source.length) {
       // Quicker than a copy of the exact length. The next text overwrites the excess.
-      WORDS.set(bytes, end, (long) WORDS.get(source, offset));
-      WORDS.set(bytes, end + Long.BYTES, (long) WORDS.get(source, offset + Long.BYTES));
+      Words.set(bytes, end, Words.get(source, offset));
+      Words.set(bytes, end + Long.BYTES, Words.get(source, offset + Long.BYTES));
     } else if (length > 0) {
       System.arraycopy(source, offset, bytes, end, length);
     }
     starts[++size] = end + length;
+  }
+
+  void writeTo(Bytes.Writer out) {
+    out.varint(totalLength());
+    if (totalLength() > 0) {
+      long[] lengths = new long[size];
+      for (int row = 0; row < size; row++) {
+        lengths[row] = length(row);
+      }
+      PackedNumbers.write(lengths, size, out);
+      out.raw(bytes, offset(0), totalLength());
+    }
+  }
+
+  /** The texts stay where they are, in the input. */
+  @SuppressWarnings("ByteBufferBackingArray")
+  static Texts read(int size, Bytes.Reader in) {
+    int total = in.count();
+    int[] starts = new int[size + 1];
+    if (total == 0) {
+      return new Texts(NO_TEXT, starts, size);
+    }
+    PackedNumbers lengths = PackedNumbers.read(size, in);
+    ByteBuffer input = in.require(total);
+    int end = input.arrayOffset() + input.position();
+    int limit = end + total;
+    starts[0] = end;
+    for (int row = 0; row < size; row++) {
+      long length = lengths.get(row);
+      if (length < 0 || length > limit - end) {
+        throw RowCodec.damaged("a text that runs past its column");
+      }
+      end += (int) length;
+      starts[row + 1] = end;
+    }
+    input.position(input.position() + total);
+    return new Texts(input.array(), starts, size);
   }
 }

@@ -40,6 +40,12 @@ public final class Unlinkings {
     return rows.eventTime(row) == ANY_TIME || rows.eventTime(row) == time;
   }
 
+  public static boolean areAmong(RowBatch rows) {
+    ProvenanceColumn records = rows.provenances();
+    return records != null
+        && !records.rowsWith(record -> record.kind() == Provenance.Kind.UNLINKING).isEmpty();
+  }
+
   public static boolean isOne(RowBatch rows, int row) {
     Provenance record = rows.provenance(row);
     return record != null && record.kind() == Provenance.Kind.UNLINKING;

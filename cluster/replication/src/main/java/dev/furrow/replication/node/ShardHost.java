@@ -313,7 +313,7 @@ public final class ShardHost implements Shards, AutoCloseable {
         instanceof NulledOnArrival nulled) {
       return write(shard, nulled.notes()).thenCompose(_ -> write(shard, nulled.rest()));
     }
-    byte[] payload = write.without(erased, Times.NEVER).encode();
+    byte[] payload = write.without(erased, Times.NEVER).encode(peers.catalog().cluster().level());
     if (payload.length > MAX_WRITE_BYTES) {
       return refuse(ErrorCode.TOO_LARGE, "one write to a shard may not be over 64 MiB");
     }

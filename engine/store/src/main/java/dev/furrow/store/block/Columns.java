@@ -3,6 +3,7 @@ package dev.furrow.store.block;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.rows.Uuids;
 import dev.furrow.store.Block;
 import dev.furrow.store.bytes.Buffer;
 import java.util.Arrays;

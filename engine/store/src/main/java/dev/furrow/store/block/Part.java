@@ -36,6 +36,11 @@ public interface Part {
   /** Adds the entity's blocks that overlap the set's time range. */
   void find(EntityKey entity, BlockSet blocks);
 
+  /** The same, but it may leave out rows that were accepted before a time. */
+  default void findSince(EntityKey entity, long acceptedFrom, BlockSet blocks) {
+    find(entity, blocks);
+  }
+
   void findKeys(long hash, Collection<EntityKey> keys);
 
   Cursor cursor();

@@ -1,5 +1,7 @@
 package dev.furrow.store.block;
 
+import dev.furrow.core.rows.Uuids;
+
 /** Packs the UUIDs that format 1 spells out, in rows on their way into a segment. */
 public final class Recoder {
   private Recoder() {}

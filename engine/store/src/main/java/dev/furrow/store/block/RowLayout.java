@@ -180,7 +180,7 @@ public final class RowLayout {
     return new Cell(places[column] >>> 3, places[column] & 7, masks[column], bases[column]);
   }
 
-  long cell(byte[] bytes, int row, int column) {
+  public long cell(byte[] bytes, int row, int column) {
     return cell(column).of(bytes, row);
   }
 

@@ -78,12 +78,7 @@ public final class RowOwners {
   }
 
   public static boolean areNoted(StoreTable table, RowBatch rows) {
-    for (int row = 0; rows.hasProvenances() && row < rows.size(); row++) {
-      if (Unlinkings.isOne(rows, row)) {
-        return true;
-      }
-    }
-    return rows.hasProvenances() && table.has(Companion.OWNERS);
+    return Unlinkings.areAmong(rows) || (rows.hasProvenances() && table.has(Companion.OWNERS));
   }
 
   public ShardWrite resolve() {

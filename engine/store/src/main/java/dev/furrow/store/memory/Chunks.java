@@ -165,6 +165,40 @@ final class Chunks {
     return EntityHead.address(rest);
   }
 
+  /**
+   * Copies and sorts the chunks that have rows which were accepted from a time on. Returns false,
+   * and copies nothing, if the entity's chain may have such rows too.
+   */
+  boolean gatherSince(long head, long acceptedFrom, PackedRows rows) {
+    RowLayout[] known = layouts;
+    long older = head;
+    while (EntityHead.rows(older) > 0 && lastAcceptedOf(older) >= acceptedFrom) {
+      older = before(older);
+    }
+    int skipped = EntityHead.rows(older);
+    if (skipped == 0 && EntityHead.address(older) != 0) {
+      return false;
+    }
+    rows.reset(known, width, EntityHead.rows(head) - skipped);
+    for (long chunk = head; EntityHead.rows(chunk) > skipped; chunk = before(chunk)) {
+      int used = EntityHead.used(chunk);
+      int firstRow = EntityHead.rows(chunk) - used - skipped;
+      copy(firstRowOf(chunk), known[EntityHead.layout(chunk)], firstRow, used, rows);
+    }
+    if (rows.size() > 0) {
+      copyTexts(rows);
+      rows.sort();
+    }
+    return true;
+  }
+
+  private long lastAcceptedOf(long head) {
+    RowLayout layout = layouts[EntityHead.layout(head)];
+    byte[] row = new byte[layout.rowBytes() + Long.BYTES];
+    NativeMemory.read(lastRowOf(head), row, 0, layout.rowBytes());
+    return layout.cell(row, 0, Columns.ACCEPTED);
+  }
+
   private static void copy(
       long location, RowLayout layout, int firstRow, int count, PackedRows rows) {
     int start = rows.claim(count * layout.rowBytes());

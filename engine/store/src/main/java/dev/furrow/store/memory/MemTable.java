@@ -2,6 +2,7 @@ package dev.furrow.store.memory;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Times;
 import dev.furrow.store.Block;
 import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.BlockSet;
@@ -204,17 +205,33 @@ public final class MemTable implements Part {
 
   @Override
   public void find(EntityKey key, BlockSet blocks) {
+    findSince(key, Times.BEGINNING, blocks);
+  }
+
+  @Override
+  public void findSince(EntityKey key, long acceptedFrom, BlockSet blocks) {
     if (!retain()) {
       throw FurrowException.unavailable("a read outlasted the memory that it used; try again");
     }
     try {
       int entity = entities.find(key.hash(), key.bytes(), 0, key.bytes().length);
-      if (entity >= 0) {
+      if (entity >= 0
+          && (acceptedFrom <= minAccepted || !addNewest(entity, acceptedFrom, blocks))) {
         addBlocks(entity, blocks);
       }
     } finally {
       release();
     }
+  }
+
+  /** Returns false if the rows since that time may go on in sealed blocks. */
+  private boolean addNewest(int entity, long acceptedFrom, BlockSet blocks) {
+    PackedRows rows = blocks.borrowRows();
+    boolean hasAll = chunks.gatherSince(entities.head(entity), acceptedFrom, rows);
+    if (hasAll) {
+      offer(rows, BlockHeader.CONTINUES, blocks);
+    }
+    return hasAll;
   }
 
   void addBlocks(int entity, BlockSet blocks) {

@@ -10,7 +10,7 @@ import java.util.Arrays;
  * processor's cache. The words of presence bits follow the columns, as if they were more of them.
  */
 public final class RowRun {
-  public static final int MAX_ROWS = 128;
+  public static final int MAX_ROWS = 256;
   private static final int MAX_CELLS = 4096;
   private static final byte[] NO_KEYS = {};
 
@@ -60,6 +60,10 @@ public final class RowRun {
 
   public void set(int column, int row, long value) {
     cells[start(column) + row] = value;
+  }
+
+  public void fill(int column, long value) {
+    Arrays.fill(cells, start(column), start(column + 1), value);
   }
 
   public void setEntity(int row, long hash, int keyOffset, int keyLength) {

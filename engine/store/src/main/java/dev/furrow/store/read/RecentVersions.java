@@ -114,7 +114,7 @@ public final class RecentVersions {
     // Copies purge at different moments, and must find the same.
     long erasedAt = table.erased().erasedAt(entity, now);
     blocks.reset(table.dictionaries(), times.from(), times.to());
-    pinned.parts().forEach(part -> part.find(entity, blocks));
+    pinned.parts().forEach(part -> part.findSince(entity, acceptedFrom, blocks));
     for (int i = 0; i < blocks.size(); i++) {
       BlockView block = blocks.get(i);
       if (block.maxAccepted < acceptedFrom) {

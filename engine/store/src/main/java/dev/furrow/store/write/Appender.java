@@ -4,12 +4,14 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.IdColumn;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.core.rows.TextColumn;
 import dev.furrow.core.rows.Texts;
+import dev.furrow.core.rows.Uuids;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.StringDictionary;
-import dev.furrow.store.block.Uuids;
 import dev.furrow.store.memory.MemTable;
 import dev.furrow.store.memory.MemoryBudget;
 import dev.furrow.store.memory.RowRun;
@@ -41,6 +43,7 @@ final class Appender {
   private final Map<Target, List<MemTable>> filling = new LinkedHashMap<>();
 
   private final RowRun run = new RowRun();
+  private final long[] codesOfValues = new long[TextColumn.MOST_CODES];
   private final MemoryBudget budget;
   private final Tables allTables;
   private long lookUpBytes;
@@ -65,11 +68,13 @@ final class Appender {
   void append(StoreTable table, long loadId, RowBatch batch, long acceptedAt) {
     int width = Columns.FIRST_FIELD + batch.fieldCount();
     MemTable memory = begin(new Target(table, loadId), width);
-    int most = RowRun.mostRows(memory.width());
+    int runs = Math.ceilDiv(batch.size(), RowRun.mostRows(memory.width()));
+    int most = Math.ceilDiv(batch.size(), Math.max(1, runs));
     for (int from = 0; from < batch.size(); from += most) {
       run.reset(
           memory.width(), Math.min(most, batch.size() - from), width, batch.entities().bytes());
-      convertKeys(batch, from, acceptedAt, memory);
+      convertKeys(batch, from, acceptedAt);
+      convertIds(batch, from, memory);
       for (int field = 0; field < batch.fieldCount(); field++) {
         convertField(batch, field, from, table, memory);
       }
@@ -100,20 +105,35 @@ final class Appender {
     end(memory);
   }
 
-  private void convertKeys(RowBatch batch, int from, long acceptedAt, MemTable memory) {
+  private void convertKeys(RowBatch batch, int from, long acceptedAt) {
     Texts keys = batch.entities();
+    run.fill(Columns.ACCEPTED, acceptedAt);
     for (int i = 0, row = from; i < run.size(); i++, row++) {
       run.setEntity(i, batch.entityHash(row), keys.offset(row), keys.length(row));
       run.set(Columns.TIME, i, batch.eventTime(row));
-      run.set(Columns.ACCEPTED, i, acceptedAt);
-      run.set(Columns.ID, i, batch.numericId(row));
     }
-    for (int i = 0, row = from; i < run.size(); i++, row++) {
-      int kind = batch.hasTextId(row) ? convertTextId(batch.textIds(), row, i, memory) : 0;
-      run.set(Columns.KIND, i, kind | (batch.isRetraction(row) ? Columns.RETRACTION : 0));
+    for (int i = 0, row = from; batch.hasAvailableAt() && i < run.size(); i++, row++) {
       if (batch.availableAt(row) != Times.NEVER) {
         run.setPresent(Columns.AVAILABLE, i, batch.availableAt(row));
       }
+    }
+  }
+
+  private void convertIds(RowBatch batch, int from, MemTable memory) {
+    IdColumn ids = batch.ids();
+    int to = from + run.size();
+    long[] cells = run.cells();
+    int kinds = run.start(Columns.KIND);
+    ids.copyNumbers(from, to, cells, run.start(Columns.ID), run.start(Columns.ID_LOW));
+    if (ids.areUuids()) {
+      run.fill(Columns.KIND, Columns.UUID_ID);
+    } else if (ids.spelt() instanceof Texts texts) {
+      for (int i = 0, row = from; row < to; i++, row++) {
+        cells[kinds + i] = texts.length(row) > 0 ? convertTextId(texts, row, i, memory) : 0;
+      }
+    }
+    for (int row = batch.nextRetraction(from); row < to; row = batch.nextRetraction(row + 1)) {
+      cells[kinds + row - from] |= Columns.RETRACTION;
     }
   }
 
@@ -144,18 +164,25 @@ final class Appender {
 
   private void convertTexts(
       RowBatch batch, int field, int from, StringDictionary dictionary, MemTable memory) {
-    Texts texts = batch.texts(field);
+    TextColumn texts = batch.texts(field);
     long[] cells = run.cells();
     int start = run.start(Columns.FIRST_FIELD + field);
     int maxSize = budget.maxDictionarySize();
     long before = dictionary.bytes();
-    dictionary.findUsual(texts, from, run.size(), cells, start);
+    if (texts.isCoded()) {
+      dictionary.findUsual(texts.values(), 0, texts.values().size(), codesOfValues, 0);
+      for (int i = 0; i < run.size(); i++) {
+        cells[start + i] = codesOfValues[texts.valueOf(from + i)];
+      }
+    } else {
+      dictionary.findUsual(texts.values(), from, run.size(), cells, start);
+    }
     for (int i = 0, row = from; i < run.size(); i++, row++) {
       if (cells[start + i] == StringDictionary.NO_CODE && !batch.isNull(field, row)) {
         cells[start + i] =
             dictionary.encode(texts.bytes(), texts.offset(row), texts.length(row), maxSize);
         if (cells[start + i] == StringDictionary.NO_CODE) {
-          addText(texts, row, Columns.FIRST_FIELD + field, i, memory);
+          addText(texts.values(), texts.valueOf(row), Columns.FIRST_FIELD + field, i, memory);
         }
       }
     }
@@ -167,7 +194,7 @@ final class Appender {
     for (int field = 0; batch.size() > 0 && field < batch.fieldCount(); field++) {
       if (batch.types().get(field).kind() == FieldType.Kind.STRING) {
         StringDictionary dictionary = table.dictionaries().declare(Columns.FIRST_FIELD + field);
-        Texts texts = batch.texts(field);
+        TextColumn texts = batch.texts(field);
         int maxSize = budget.maxDictionarySize();
         long before = dictionary.bytes();
         for (int row = 0; row < batch.size(); row++) {

@@ -5,6 +5,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Postmark;
 import dev.furrow.core.rows.Provenance;
+import dev.furrow.core.rows.ProvenanceColumn;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.Note;
@@ -19,8 +20,6 @@ import dev.furrow.store.read.RecentVersions;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.StoreTable;
 import dev.furrow.store.table.Tables;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -82,39 +81,54 @@ final class PlainEvents {
    */
   RowBatch settle(StoreTable table, ShardWrite entry, long acceptedAt) {
     RowBatch rows = entry.rows();
-    if (!hasRecords(rows)) {
+    ProvenanceColumn records = rows.provenances();
+    BitSet plain = records == null ? null : records.rowsWith(Provenance::isOfPlainSource);
+    if (records == null || plain == null || plain.isEmpty()) {
       return rows;
     }
-    Routing routing = routings.computeIfAbsent(table.id(), _ -> new Routing(table));
-    long bytesBefore = routing.bytes();
-    routing.admit(entry, acceptedAt);
-    Part[] doubts = table.companion(Companion.DOUBTED).parts();
-    Map<Place, Map<RowId, Event>> events = new HashMap<>();
-    long from = Times.NEVER;
-    for (int row = 0; row < rows.size(); row++) {
-      if (recordOf(rows, row) instanceof Provenance record) {
-        long rivalsFrom = rivalsAcceptedFrom(record, acceptedAt);
-        from = Math.min(from, rivalsFrom);
-        if ((routing.mayHaveRivals(rows, row, rivalsFrom) && !record.isPosted())
-            || record.isOutOfTurn()
-            || record.isPartial()
-            || overlap(doubts, rows.eventTime(row))) {
-          events
-              .computeIfAbsent(
-                  new Place(rows.entity(row), rows.eventTime(row)), _ -> new HashMap<>(2))
-              .computeIfAbsent(RowId.of(rows, row), _ -> new Event());
-        }
-      }
-    }
-    appender.chargeLookUps(routing.bytes() - bytesBefore);
-    if (events.isEmpty()) {
+    BitSet contested = contested(table, entry, records, plain, acceptedAt);
+    if (contested.isEmpty()) {
       return postmarked(rows, acceptedAt);
+    }
+    Map<Place, Map<RowId, Event>> events = new HashMap<>();
+    for (int row = contested.nextSetBit(0); row >= 0; row = contested.nextSetBit(row + 1)) {
+      events
+          .computeIfAbsent(new Place(rows.entity(row), rows.eventTime(row)), _ -> new HashMap<>(2))
+          .computeIfAbsent(RowId.of(rows, row), _ -> new Event());
+    }
+    long from = Times.NEVER;
+    for (int row = plain.nextSetBit(0); row >= 0; row = plain.nextSetBit(row + 1)) {
+      from = Math.min(from, rivalsAcceptedFrom(records, row, acceptedAt));
     }
     NotedWrite write = new NotedWrite(table, health, rows, acceptedAt);
     recall(write, events, from);
     RowBatch kept = judge(write, events);
     write.appendTo(tables, appender);
     return postmarked(kept, acceptedAt);
+  }
+
+  /** Those of the plain rows that need a look-up. */
+  private BitSet contested(
+      StoreTable table, ShardWrite entry, ProvenanceColumn records, BitSet plain, long now) {
+    RowBatch rows = entry.rows();
+    Routing routing = routings.computeIfAbsent(table.id(), _ -> new Routing(table));
+    long bytesBefore = routing.bytes();
+    BitSet contested = routing.admit(entry, records, plain, now);
+    appender.chargeLookUps(routing.bytes() - bytesBefore);
+    contested.or(records.rowsWith(Provenance::isOutOfTurn));
+    // A posted row comes after whatever the shard has had.
+    for (int row = contested.nextSetBit(0); row >= 0; row = contested.nextSetBit(row + 1)) {
+      contested.set(row, records.partition(row) >= 0);
+    }
+    contested.or(records.rowsWith(Provenance::isPartial));
+    Part[] doubts = table.companion(Companion.DOUBTED).parts();
+    for (int row = 0; doubts.length > 0 && row < rows.size(); row++) {
+      if (overlap(doubts, rows.eventTime(row))) {
+        contested.set(row);
+      }
+    }
+    contested.and(plain);
+    return contested;
   }
 
   private void recall(NotedWrite write, Map<Place, Map<RowId, Event>> events, long acceptedFrom) {
@@ -147,11 +161,13 @@ final class PlainEvents {
 
   private static RowBatch judge(NotedWrite write, Map<Place, Map<RowId, Event>> events) {
     RowBatch rows = write.rows;
-    LongSet times = new LongOpenHashSet();
-    events.keySet().forEach(place -> times.add(place.time()));
+    long hashBits = 0;
+    for (Place place : events.keySet()) {
+      hashBits |= 1L << (place.entity().hash() + place.time());
+    }
     BitSet overtaken = new BitSet();
     for (int row = 0; row < rows.size(); row++) {
-      if (!times.contains(rows.eventTime(row))) {
+      if ((hashBits >>> (rows.entityHash(row) + rows.eventTime(row)) & 1) == 0) {
         continue;
       }
       Place place = new Place(rows.entity(row), rows.eventTime(row));
@@ -188,30 +204,22 @@ final class PlainEvents {
     return kept.build();
   }
 
-  private static boolean hasRecords(RowBatch rows) {
-    for (int row = 0; rows.hasProvenances() && row < rows.size(); row++) {
-      if (recordOf(rows, row) != null) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private static RowBatch postmarked(RowBatch rows, long acceptedAt) {
+    if (!(rows.provenances() instanceof ProvenanceColumn records)) {
+      return rows;
+    }
+    BitSet plain = records.rowsWith(Provenance::isOfPlainSource);
+    BitSet trusted = records.rowsWith(record -> record.clock() == Provenance.Clock.TRUSTED);
     long[] cells = new long[rows.size()];
-    @Nullable Provenance[] others = null;
     for (int row = 0; row < rows.size(); row++) {
       cells[row] =
-          recordOf(rows, row) instanceof Provenance plain
-              ? Postmark.cellOf(plain, acceptedAt)
+          plain.get(row)
+              ? Postmark.cellOf(
+                  records.partition(row), records.writtenAt(row), trusted.get(row), acceptedAt)
               : Times.NEVER;
-      if (rows.provenance(row) instanceof Provenance record
-          && record.kind() != Provenance.Kind.EVENT) {
-        others = others == null ? new Provenance[rows.size()] : others;
-        others[row] = record;
-      }
     }
-    return rows.with(cells, others);
+    BitSet others = records.rowsWith(record -> record.kind() != Provenance.Kind.EVENT);
+    return rows.with(cells, others.isEmpty() ? null : records.of(others));
   }
 
   private static @Nullable Provenance recordOf(RowBatch rows, int row) {
@@ -222,7 +230,15 @@ final class PlainEvents {
 
   /** Whatever was accepted earlier precedes the record. */
   static long rivalsAcceptedFrom(Provenance record, long now) {
-    return record.isPosted() ? now : Math.min(record.writtenAt(), now);
+    return rivalsAcceptedFrom(record.partition(), record.writtenAt(), now);
+  }
+
+  static long rivalsAcceptedFrom(ProvenanceColumn records, int row, long now) {
+    return rivalsAcceptedFrom(records.partition(row), records.writtenAt(row), now);
+  }
+
+  private static long rivalsAcceptedFrom(int partition, long writtenAt, long now) {
+    return partition < 0 ? now : Math.min(writtenAt, now);
   }
 
   static @Nullable Postmark postmarkOf(Columns stored, int row) {

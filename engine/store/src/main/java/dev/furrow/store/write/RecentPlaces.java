@@ -1,9 +1,9 @@
 package dev.furrow.store.write;
 
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.RowBatch;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entities and event times of the rows that a table has lately accepted. It may claim one that
@@ -24,6 +24,7 @@ final class RecentPlaces {
     final long begunAt;
     long lastAcceptedAt;
     int rows;
+    @Nullable Filter earlier;
 
     Filter(int size, long begunAt) {
       words = new long[size];
@@ -36,38 +37,53 @@ final class RecentPlaces {
     }
   }
 
-  /** From the oldest to the newest. */
-  private final List<Filter> filters = new ArrayList<>();
-
+  private Filter newest;
   private long unknownThrough;
   private long bytes;
+
+  @SuppressWarnings("UnusedVariable") // keeps the compiler from dropping the loads
+  private long prefetched;
 
   /**
    * @param unknownThrough no row that it will not be given was accepted later
    */
   RecentPlaces(long unknownThrough, long now) {
     this.unknownThrough = unknownThrough;
-    begin(LEAST_WORDS, now);
+    newest = new Filter(LEAST_WORDS, now);
+    bytes = Long.BYTES * LEAST_WORDS;
   }
 
   /**
    * Takes a row in, and says whether another of its place may have been accepted from a time on.
    */
   boolean add(long entityHash, long eventTime, long acceptedAt, long from) {
-    long hash = HashCommon.murmurHash3(entityHash + HashCommon.mix(eventTime));
+    long hash = hashOf(entityHash, eventTime);
     long bits = 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
     boolean mayHave = from <= unknownThrough;
-    for (int i = filters.size() - 1; i >= 0 && filters.get(i).lastAcceptedAt >= from; i--) {
-      Filter filter = filters.get(i);
+    for (Filter filter = newest;
+        filter != null && filter.lastAcceptedAt >= from;
+        filter = filter.earlier) {
       mayHave |= (filter.words[filter.wordOf(hash)] & bits) == bits;
     }
-    Filter newest = filters.getLast();
     newest.words[newest.wordOf(hash)] |= bits;
     newest.lastAcceptedAt = acceptedAt;
     if (++newest.rows == ROWS_PER_WORD * newest.words.length) {
       begin(sizeAfter(newest), acceptedAt);
     }
     return mayHave;
+  }
+
+  /** Touches what adding some rows will need, so that their cache misses overlap. */
+  void prefetch(RowBatch rows) {
+    long touched = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      touched += newest.words[newest.wordOf(hashOf(rows.entityHash(row), rows.eventTime(row)))];
+    }
+    prefetched = touched;
+  }
+
+  private static long hashOf(long entityHash, long eventTime) {
+    return HashCommon.mix(entityHash + HashCommon.mix(eventTime));
   }
 
   private static int sizeAfter(Filter full) {
@@ -78,13 +94,18 @@ final class RecentPlaces {
   }
 
   private void begin(int size, long now) {
-    if (filters.size() == FILTERS) {
-      Filter oldest = filters.removeFirst();
-      unknownThrough = oldest.lastAcceptedAt;
-      bytes -= (long) Long.BYTES * oldest.words.length;
+    Filter begun = new Filter(size, now);
+    begun.earlier = newest;
+    newest = begun;
+    bytes = 0;
+    int kept = 0;
+    for (Filter filter = begun; filter != null; filter = filter.earlier) {
+      bytes += (long) Long.BYTES * filter.words.length;
+      if (++kept == FILTERS && filter.earlier != null) {
+        unknownThrough = filter.earlier.lastAcceptedAt;
+        filter.earlier = null;
+      }
     }
-    filters.add(new Filter(size, now));
-    bytes += (long) Long.BYTES * size;
   }
 
   long bytes() {

@@ -4,13 +4,15 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.Murmur2;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.LaneMark;
-import dev.furrow.core.rows.Provenance;
+import dev.furrow.core.rows.ProvenanceColumn;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.Texts;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.table.StoreTable;
+import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -32,14 +34,13 @@ final class Routing {
     }
   }
 
+  private static final List<Partitioner> PARTITIONERS = List.of(Partitioner.values());
+
   /** For each, a time after which no row was accepted that it would have put elsewhere. */
   private final Map<Partitioner, Long> keptSince = new EnumMap<>(Partitioner.class);
 
   private int partitions = 1;
   private long lastAcceptedAt;
-
-  /** No record that was written later has a rival in another partition. */
-  private long mixedUntil;
 
   /** Null until the rows have followed neither partitioner. */
   private @Nullable RecentPlaces places;
@@ -49,19 +50,37 @@ final class Routing {
         table.streamedParts().stream().mapToLong(Part::maxAccepted).max().orElse(Times.BEGINNING);
   }
 
-  /** Takes a write in. Each of its records must then be {@linkplain #mayHaveRivals asked about}. */
-  void admit(ShardWrite write, long acceptedAt) {
-    int count =
-        write.marks().stream()
-            .filter(LaneMark::hasOffsets)
-            .mapToInt(LaneMark::laneCount)
-            .findFirst()
-            .orElse(partitions);
+  /** Takes a write in, and says which of its plain rows may have rivals in other partitions. */
+  BitSet admit(ShardWrite write, ProvenanceColumn records, BitSet plain, long acceptedAt) {
+    RowBatch rows = write.rows();
+    long mixedUntil = follow(write, records, acceptedAt);
+    BitSet contested = new BitSet();
+    if (places != null) {
+      places.prefetch(rows);
+    }
+    for (int row = plain.nextSetBit(0); row >= 0; row = plain.nextSetBit(row + 1)) {
+      long from = PlainEvents.rivalsAcceptedFrom(records, row, acceptedAt);
+      boolean mayShareItsPlace =
+          places == null || places.add(rows.entityHash(row), rows.eventTime(row), acceptedAt, from);
+      if (mayShareItsPlace && from <= mixedUntil) {
+        contested.set(row);
+      }
+    }
+    return contested;
+  }
+
+  /** Only the write's records that were written by the time returned can have rivals. */
+  private long follow(ShardWrite write, ProvenanceColumn records, long acceptedAt) {
+    int count = partitions;
+    for (LaneMark mark : write.marks().reversed()) {
+      count = mark.hasOffsets() ? mark.laneCount() : count;
+    }
+    BitSet recorded = records.rowsWith(_ -> true);
     long least = Times.NEVER;
-    for (Partitioner rule : Partitioner.values()) {
+    for (Partitioner rule : PARTITIONERS) {
       long since =
           count == partitions ? keptSince.getOrDefault(rule, lastAcceptedAt) : lastAcceptedAt;
-      since = follows(rule, write.rows(), count) ? since : acceptedAt;
+      since = follows(rule, write.rows(), records, recorded, count) ? since : acceptedAt;
       keptSince.put(rule, since);
       least = Math.min(least, since);
     }
@@ -70,25 +89,17 @@ final class Routing {
     }
     partitions = count;
     lastAcceptedAt = acceptedAt;
-    mixedUntil = least;
-  }
-
-  /** Whether another partition may have had a row of this one's entity and time, from a time on. */
-  boolean mayHaveRivals(RowBatch rows, int row, long acceptedFrom) {
-    boolean mayShareItsPlace =
-        places == null
-            || places.add(rows.entityHash(row), rows.eventTime(row), lastAcceptedAt, acceptedFrom);
-    return mayShareItsPlace && acceptedFrom <= mixedUntil;
+    return least;
   }
 
   long bytes() {
     return places == null ? 0 : places.bytes();
   }
 
-  private static boolean follows(Partitioner rule, RowBatch rows, int count) {
-    for (int row = 0; row < rows.size(); row++) {
-      if (rows.provenance(row) instanceof Provenance record
-          && record.partition() != rule.partitionOf(rows, row, count)) {
+  private static boolean follows(
+      Partitioner rule, RowBatch rows, ProvenanceColumn records, BitSet recorded, int count) {
+    for (int row = recorded.nextSetBit(0); row >= 0; row = recorded.nextSetBit(row + 1)) {
+      if (records.partition(row) != rule.partitionOf(rows, row, count)) {
         return false;
       }
     }

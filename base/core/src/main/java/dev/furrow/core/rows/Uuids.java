@@ -1,6 +1,4 @@
-package dev.furrow.store.block;
-
-import dev.furrow.store.bytes.Buffer;
+package dev.furrow.core.rows;
 
 /**
  * Turns the canonical spelling of a UUID, in lower case and with four hyphens, into two longs and
@@ -12,6 +10,8 @@ public final class Uuids {
 
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final long NIBBLES = 0x0F * EACH_BYTE;
+  private static final long EVEN_BYTES = 0x00FF_00FF_00FF_00FFL;
+  private static final long EVEN_QUARTERS = 0x0000_FFFF_0000_FFFFL;
   private static final long LOW_HALF = 0xFFFF_FFFFL;
 
   private Uuids() {}
@@ -20,39 +20,39 @@ public final class Uuids {
     return length == LENGTH
         && ((text[at + 8] ^ '-') | (text[at + 13] ^ '-')) == 0
         && ((text[at + 18] ^ '-') | (text[at + 23] ^ '-')) == 0
-        && (misspelt(Buffer.longAt(text, at))
+        && (misspelt(Words.get(text, at))
                 | misspelt(twoGroups(text, at + 9))
                 | misspelt(twoGroups(text, at + 19))
-                | misspelt(Buffer.longAt(text, at + 28)))
+                | misspelt(Words.get(text, at + 28)))
             == 0;
   }
 
   public static long high(byte[] text, int at) {
-    return value(Buffer.longAt(text, at)) << 32 | value(twoGroups(text, at + 9));
+    return value(Words.get(text, at)) << 32 | value(twoGroups(text, at + 9));
   }
 
   public static long low(byte[] text, int at) {
-    return value(twoGroups(text, at + 19)) << 32 | value(Buffer.longAt(text, at + 28));
+    return value(twoGroups(text, at + 19)) << 32 | value(Words.get(text, at + 28));
   }
 
-  static byte[] spell(long high, long low) {
+  public static byte[] spell(long high, long low) {
     byte[] text = new byte[LENGTH];
-    Buffer.setLong(text, 0, digits(high >>> 32));
+    Words.set(text, 0, digits(high >>> 32));
     putTwoGroups(text, 9, digits(high));
     putTwoGroups(text, 19, digits(low >>> 32));
-    Buffer.setLong(text, 28, digits(low));
+    Words.set(text, 28, digits(low));
     text[8] = text[13] = text[18] = text[23] = '-';
     return text;
   }
 
   /** The four digits on each side of a hyphen. */
   private static long twoGroups(byte[] text, int at) {
-    return (Buffer.longAt(text, at) & LOW_HALF) | Buffer.longAt(text, at + 5) << 32;
+    return (Words.get(text, at) & LOW_HALF) | Words.get(text, at + 5) << 32;
   }
 
   private static void putTwoGroups(byte[] text, int at, long digits) {
-    Buffer.setLong(text, at, digits);
-    Buffer.setLong(text, at + 5, digits >>> 32);
+    Words.set(text, at, digits);
+    Words.set(text, at + 5, digits >>> 32);
   }
 
   /** Zero if each of eight characters is the digit that spells its own value. */
@@ -70,11 +70,17 @@ public final class Uuids {
   }
 
   private static long value(long digits) {
-    return Long.compress(Long.reverseBytes(nibbles(digits)), NIBBLES);
+    long bits = Long.reverseBytes(nibbles(digits));
+    bits = (bits | bits >>> 4) & EVEN_BYTES;
+    bits = (bits | bits >>> 8) & EVEN_QUARTERS;
+    return (bits | bits >>> 16) & LOW_HALF;
   }
 
   /** Spells the low half of a value. */
   private static long digits(long value) {
-    return spellNibbles(Long.reverseBytes(Long.expand(value, NIBBLES)));
+    long bits = value & LOW_HALF;
+    bits = (bits | bits << 16) & EVEN_QUARTERS;
+    bits = (bits | bits << 8) & EVEN_BYTES;
+    return spellNibbles(Long.reverseBytes((bits | bits << 4) & NIBBLES));
   }
 }

@@ -1,4 +1,4 @@
-package dev.furrow.store.block;
+package dev.furrow.core.rows;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
