@@ -93,6 +93,9 @@ final class Image {
     if (image.length > 0 && image[0] == ChangeFormat.FORMAT) {
       return ChangeFormat.decode(image); // Of a release up to 0.3.0.
     }
+    if (image.length > 0 && image[0] == RepeatedImages.FORMAT) {
+      return RepeatedImages.decode(image);
+    }
     new Bytes.Reader(image).expectVersion(FORMAT, "a catalog");
     ObjectReader reader =
         MAPPER.readerFor(Change.class).withAttribute(Read.class, new Read(new ArrayList<>()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.AnnexPage;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.RepeatedImages;
 import dev.furrow.catalog.Sha256;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.gates.GateResult;
@@ -25,6 +26,20 @@ class AnnexRulesTest {
   private static final long KEPT = 8_000;
 
   private final Map<String, AnnexPage> pages = new HashMap<>();
+
+  @Test
+  void repeatedImagesHaveEachCatalogWhole() {
+    HarrowYears harrow = fortnight();
+    Catalog before = harrow.catalog();
+    harrow.annex(KEPT, _ -> {});
+    RepeatedImages images = new RepeatedImages();
+
+    for (Catalog catalog : List.of(before, harrow.catalog(), harrow.catalog(), before)) {
+      byte[] image = images.encode(catalog);
+      assertThat(image).isNotEqualTo(catalog.encode());
+      assertThat(Catalog.decode(image).asChanges()).isEqualTo(catalog.asChanges());
+    }
+  }
 
   @Test
   void thePagesAndTheCatalogTogetherHaveEveryRecord() {

@@ -13,7 +13,9 @@ import dev.furrow.store.engine.Storage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -47,6 +49,25 @@ class TailTest {
     assertThat(harness.store.flushed()).isEqualTo(new Progress(2, harness.now));
     assertThat(harness.store.stats().segmentRows()).isEqualTo(3);
     assertThat(inMemory()).containsExactly("settled [4, 5]");
+  }
+
+  @Test
+  void rowsOfManyLayoutsAndTheirTextsComeBack() {
+    List<FieldType> types = new ArrayList<>(Collections.nCopies(8, FieldType.LONG));
+    types.add(FieldType.STRING);
+    Random random = new Random(1);
+    for (int step = 0; step < 8 * 50; step++) {
+      Object[] values = {0L, 0L, 0L, 0L, 0L, 0L, 0L, 0L, "x".repeat(65 + random.nextInt(2_000))};
+      values[step % 8] = 3L << (step / 8);
+      harness.write(
+          TABLE + 1, 0, types, List.of(Written.row(step % 5, step, "id " + step, values)));
+      if (step % 100 == 99) {
+        long digest = harness.store.digest(harness.now);
+        harness.save();
+        harness.restart();
+        assertThat(harness.store.digest(harness.now)).isEqualTo(digest);
+      }
+    }
   }
 
   @Test

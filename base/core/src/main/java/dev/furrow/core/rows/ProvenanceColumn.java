@@ -115,6 +115,8 @@ public final class ProvenanceColumn {
 
   /** Takes rows in order, and keeps each one's cells together. */
   static final class Builder {
+    private static final int MOST_ROWS_AT_FIRST = 2048;
+
     private final BitSet rows = new BitSet();
     private byte[] bytes;
 
@@ -123,7 +125,7 @@ public final class ProvenanceColumn {
     private int to;
 
     Builder(int capacity) {
-      bytes = new byte[capacity * ROW_BYTES];
+      bytes = new byte[Math.min(capacity, MOST_ROWS_AT_FIRST) * ROW_BYTES];
     }
 
     void set(int row, Provenance record) {

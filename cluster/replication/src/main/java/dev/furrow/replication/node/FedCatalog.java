@@ -1,6 +1,7 @@
 package dev.furrow.replication.node;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.RepeatedImages;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.DataPlace;
@@ -41,6 +42,7 @@ public final class FedCatalog implements AutoCloseable {
   record Version(Catalog catalog, long time, long reign, Map<Integer, Long> positions) {}
 
   private final Path file;
+  private final RepeatedImages images = new RepeatedImages();
   private final Map<Integer, Long> positions = new HashMap<>();
   private final ScheduledThreadPoolExecutor writer =
       new ScheduledThreadPoolExecutor(
@@ -102,7 +104,7 @@ public final class FedCatalog implements AutoCloseable {
     Bytes.Writer out = new Bytes.Writer().int8(FORMAT).int64(version.time).int64(version.reign);
     out.varint(version.positions.size());
     version.positions.forEach((shard, position) -> out.varint(shard).varint(position));
-    byte[] body = out.sized(version.catalog.encode()).toArray();
+    byte[] body = out.sized(images.encode(version.catalog)).toArray();
     restsUntil = System.nanoTime() + REST_NANOS_PER_BYTE * body.length;
     Path next = file.resolveSibling(file.getFileName() + ".next");
     Files.write(next, new Bytes.Writer().int32(Bytes.checksum(body)).toArray());

@@ -159,10 +159,40 @@ public final class RowLayout {
       marks[row] = (byte) markOf(bytes, offset + row * rowBytes);
     }
     for (int column = 0; column < masks.length; column++) {
-      for (int row = 0; row < rows; row++) {
-        cells[column * rows + row] = cell(bytes, offset + row * rowBytes, column);
-      }
+      unpackColumn(bytes, offset, rows, column, cells);
     }
+  }
+
+  public void unpackColumn(byte[] bytes, int offset, int rows, int column, long[] cells) {
+    long base = bases[column];
+    long mask = masks[column];
+    int shift = places[column] & 7;
+    int at = offset + (places[column] >>> 3);
+    for (int cell = column * rows, end = cell + rows; cell < end; cell++, at += rowBytes) {
+      cells[cell] = base + ((Buffer.longAt(bytes, at) >>> shift) & mask);
+    }
+  }
+
+  /** Replaces one column of packed rows, and returns whether it fitted. If not, they are spoilt. */
+  public boolean repackColumn(long[] cells, int rows, int column, byte[] target) {
+    long others = ~(masks[column] << (places[column] & 7));
+    for (int row = 0, at = places[column] >>> 3; row < rows; row++, at += rowBytes) {
+      Buffer.setLong(target, at, Buffer.longAt(target, at) & others);
+    }
+    return (packColumn(cells, rows, column, target) & ~masks[column]) == 0;
+  }
+
+  public boolean mayBeNegative(int column) {
+    return (bases[column] | masks[column] | (bases[column] + masks[column])) < 0;
+  }
+
+  /** Whether they differ at most in their numbers. */
+  public boolean isLike(RowLayout other) {
+    return Arrays.equals(bases, other.bases) && Arrays.equals(masks, other.masks);
+  }
+
+  public RowLayout numbered(int newNumber) {
+    return new RowLayout(newNumber, bases, masks);
   }
 
   static int markOf(byte[] bytes, int row) {

@@ -19,6 +19,7 @@ final class Chunks {
   private static final long USUAL_LIFE = 9 * Times.HOUR;
 
   private static final int CACHE_LINE = 64;
+  private static final int MOST_FOLLOWED = 3 << (RowLayout.NUMBER_BITS - 2);
 
   private final Slabs slabs;
   private final int width;
@@ -56,6 +57,18 @@ final class Chunks {
     while (!newest().pack(run.cells(), run.marks, run.size(), packed)) {
       adopt(newest().widenedFor(run.cells(), run.size()));
     }
+  }
+
+  /** Makes a spill's layout the newest, unless too few numbers would be left for widening it. */
+  boolean follow(RowLayout spilled) {
+    if (layouts.length > 0 && newest().isLike(spilled)) {
+      return true;
+    }
+    if (layouts.length >= MOST_FOLLOWED) {
+      return false;
+    }
+    adopt(spilled.numbered(layouts.length));
+    return true;
   }
 
   private RowLayout firstLayout(RowRun run) {
@@ -97,7 +110,7 @@ final class Chunks {
       roomy = EntityHead.withChunk(head, chunk, layout.number());
     }
     long location = firstRowOf(roomy) + (long) EntityHead.used(roomy) * rowBytes;
-    NativeMemory.write(location, packed.bytes(), row * rowBytes, rowBytes);
+    NativeMemory.writeShort(location, packed.bytes(), row * rowBytes, rowBytes);
     return EntityHead.withRow(roomy, textBytes);
   }
 

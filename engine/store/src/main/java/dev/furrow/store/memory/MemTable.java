@@ -38,6 +38,8 @@ public final class MemTable implements Part {
   /** How long a read may take from listing a table's parts to looking into this one. */
   private static final long GRACE_SECONDS = 1;
 
+  static final int[] SURVEYED = {Columns.TIME, Columns.ACCEPTED, Columns.KIND, Columns.ID};
+
   private final long[] loadIds;
   private final int width;
   private final boolean readOften;
@@ -123,6 +125,14 @@ public final class MemTable implements Part {
   }
 
   void store(RowRun run) {
+    chunks.pack(run);
+    storePacked(run);
+  }
+
+  /**
+   * Takes the rows that {@link Chunks#packed} has. Of the run's cells it reads {@link #SURVEYED}.
+   */
+  void storePacked(RowRun run) {
     ColumnSurvey times = run.range(Columns.TIME);
     minTime = Math.min(minTime, times.least);
     maxTime = Math.max(maxTime, times.greatest);
@@ -135,7 +145,6 @@ public final class MemTable implements Part {
     }
     hasRetractions |= run.hasRetractions();
     prefetch(run);
-    chunks.pack(run);
     for (int row = 0; row < run.size(); row++) {
       add(run, row);
     }

@@ -15,6 +15,8 @@ public final class MemoryBudget {
   private static final long RECHECK_MILLIS = 100;
   private static final long PATIENCE_MILLIS = 60_000;
   private static final int RESTORING_TURNS = 64;
+  private static final long SMALL_SPILLS = 4 << 20;
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   /** The rows of tails, which only a flush frees. */
   public final RowAllowance tails;
@@ -77,7 +79,9 @@ public final class MemoryBudget {
    * turns, and wait for those before to be flushed; but not for long, since the disk may be full.
    */
   public <T> T restoring(long spilledBytes, Supplier<T> opening) {
-    int turns = Math.clamp(Math.ceilDiv(spilledBytes, bytesPerTurn), 0, RESTORING_TURNS);
+    // More threads than cores would keep the compiler from making them fast.
+    int least = spilledBytes < SMALL_SPILLS ? 0 : Math.ceilDiv(RESTORING_TURNS, CORES);
+    int turns = Math.clamp(Math.ceilDiv(spilledBytes, bytesPerTurn), least, RESTORING_TURNS);
     restoring.acquireUninterruptibly(turns);
     try {
       for (long waited = 0;

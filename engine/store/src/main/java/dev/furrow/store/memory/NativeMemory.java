@@ -4,10 +4,12 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -27,6 +29,8 @@ final class NativeMemory {
 
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private static final VarHandle WORDS = JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN).varHandle();
+  private static final VarHandle UNALIGNED =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN).varHandle();
   private static final MethodHandle ALIGNED_ALLOC =
       function("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle MADVISE =
@@ -116,6 +120,19 @@ final class NativeMemory {
 
   static void read(long location, byte[] target, int offset, int length) {
     MemorySegment.copy(ALL, JAVA_BYTE, location, target, offset, length);
+  }
+
+  /** Quicker than {@link #write} for a few words. */
+  static void writeShort(long location, byte[] source, int offset, int length) {
+    if (length < Long.BYTES) {
+      write(location, source, offset, length);
+      return;
+    }
+    int last = length - Long.BYTES;
+    for (int at = 0; at < last; at += Long.BYTES) {
+      UNALIGNED.set(ALL, location + at, Buffer.longAt(source, offset + at));
+    }
+    UNALIGNED.set(ALL, location + last, Buffer.longAt(source, offset + last));
   }
 
   static void write(long location, byte[] source, int offset, int length) {

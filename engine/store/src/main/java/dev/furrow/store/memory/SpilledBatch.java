@@ -6,6 +6,7 @@ import dev.furrow.store.block.RowLayout;
 import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -83,15 +84,47 @@ public final class SpilledBatch {
     }
     run.reset(width, in.count(), width, in.bytes());
     readKeys(run);
-    Objects.requireNonNull(layout)
-        .unpackColumns(in.bytes(), in.position(), run.size(), run.cells(), run.marks);
+    if (!storeAsPacked(Objects.requireNonNull(layout), tail, run)) {
+      Arrays.fill(run.textBytes, 0);
+      layout.unpackColumns(in.bytes(), in.position(), run.size(), run.cells(), run.marks);
+      for (int column = Columns.ID; !references.isEmpty() && column < width; column++) {
+        if (mayRefer(column, tail)) {
+          replaceReferences(column, run, tail.chunks);
+        }
+      }
+      tail.store(run);
+    }
+    if (!references.isEmpty()) {
+      references.clear();
+    }
+  }
+
+  /** Copies the rows' bytes, unless the tail can't take their layout or a reference outgrows it. */
+  private boolean storeAsPacked(RowLayout spilled, MemTable tail, RowRun run) {
+    if (tail.width() != width || !tail.chunks.follow(spilled)) {
+      return false;
+    }
+    Buffer rows = tail.chunks.packed;
+    rows.truncate(0);
+    rows.append(in.bytes(), in.position(), run.size() * spilled.rowBytes());
+    for (int column : MemTable.SURVEYED) {
+      spilled.unpackColumn(rows.bytes(), 0, run.size(), column, run.cells());
+    }
     for (int column = Columns.ID; !references.isEmpty() && column < width; column++) {
-      if (column == Columns.ID || tail.dictionaries().isString(column)) {
+      if (mayRefer(column, tail) && (column == Columns.ID || spilled.mayBeNegative(column))) {
+        spilled.unpackColumn(rows.bytes(), 0, run.size(), column, run.cells());
         replaceReferences(column, run, tail.chunks);
+        if (!spilled.repackColumn(run.cells(), run.size(), column, rows.bytes())) {
+          return false;
+        }
       }
     }
-    references.clear();
-    tail.store(run);
+    tail.storePacked(run);
+    return true;
+  }
+
+  private static boolean mayRefer(int column, MemTable tail) {
+    return column == Columns.ID || tail.dictionaries().isString(column);
   }
 
   private void readKeys(RowRun run) {
