@@ -59,7 +59,7 @@ class LoggedRowsTest {
   }
 
   private Provenance record() {
-    return Provenance.of(cell -> cell == 0 ? random.nextInt(2) * 5 : random.nextLong());
+    return Provenance.of(cell -> cell == 0 ? random.nextInt(2) * 5L : random.nextLong());
   }
 
   private static RowBatch batchOf(List<Given> rows, RowBatch.Builder builder) {
