@@ -3,9 +3,9 @@ package dev.furrow.features;
 import dev.furrow.core.FurrowException;
 import dev.furrow.store.FileSet;
 import dev.furrow.store.SharedSegment;
+import dev.furrow.store.bytes.DirectFiles;
+import dev.furrow.store.bytes.FileOutput;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckpointExchange {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointExchange.class);
-  private static final int CHUNK_BYTES = 1 << 20;
 
   /** More segments than one copy's merges are ever ahead of another's. */
   private static final int MOST_REMEMBERED = 4096;
@@ -74,11 +73,8 @@ public final class CheckpointExchange {
   /** A piece of an offered file. */
   public byte[] read(String sha256, long offset) {
     Work work = find(sha256).orElseThrow(() -> FurrowException.unavailable("the offer has lapsed"));
-    try (RandomAccessFile in = new RandomAccessFile(work.path.toFile(), "r")) {
-      byte[] chunk = new byte[Math.clamp(in.length() - offset, 0, CHUNK_BYTES)];
-      in.seek(offset);
-      in.readFully(chunk);
-      return chunk;
+    try {
+      return DirectFiles.readChunk(work.path, offset);
     } catch (IOException e) {
       throw FurrowException.unavailable("the checkpoints can't be read: " + e.getMessage());
     }
@@ -132,15 +128,15 @@ public final class CheckpointExchange {
 
   /** The file needs no sync or digest, since every read of it is verified. */
   private static void download(Peer peer, String sha256, long bytes, Path path) throws IOException {
-    try (OutputStream out = Files.newOutputStream(path)) {
-      for (long at = 0; at < bytes; ) {
-        byte[] chunk = peer.read(sha256, at);
+    try (FileOutput out = new FileOutput(path)) {
+      while (out.position() < bytes) {
+        byte[] chunk = peer.read(sha256, out.position());
         if (chunk.length == 0) {
           throw FurrowException.unavailable("the file has been replaced");
         }
-        out.write(chunk);
-        at += chunk.length;
+        out.write(chunk, 0, chunk.length);
       }
+      out.finish();
     }
   }
 

@@ -8,9 +8,8 @@ import dev.furrow.features.fold.CheckpointTree;
 import dev.furrow.store.Block;
 import dev.furrow.store.Segment;
 import dev.furrow.store.bytes.Buffer;
-import java.io.BufferedOutputStream;
+import dev.furrow.store.bytes.FileOutput;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,13 +27,12 @@ final class SidecarWriter {
   private final Segment segment;
   private final Order order;
   private final CheckpointPlan plan;
-  private final OutputStream out;
+  private final FileOutput out;
   private final long[] entries;
   private final Buffer pending = new Buffer();
-  private long position;
   private int count;
 
-  private SidecarWriter(Segment segment, Order order, OutputStream out) {
+  private SidecarWriter(Segment segment, Order order, FileOutput out) {
     this.segment = segment;
     this.order = order;
     this.plan = order.plan();
@@ -71,8 +69,11 @@ final class SidecarWriter {
 
   /** Returns the number of checkpoints. */
   private static int write(Segment segment, Order order, Path path) throws IOException {
-    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(path), 1 << 16)) {
-      return new SidecarWriter(segment, order, out).writeAll();
+    Files.deleteIfExists(path); // A crash may have left one.
+    try (FileOutput out = new FileOutput(path)) {
+      int count = new SidecarWriter(segment, order, out).writeAll();
+      out.finish();
+      return count;
     }
   }
 
@@ -88,7 +89,7 @@ final class SidecarWriter {
     for (long entry : entries) {
       index.int64(entry);
     }
-    write(index.int64(position).toArray());
+    write(index.int64(out.position()).toArray());
     return count;
   }
 
@@ -102,7 +103,7 @@ final class SidecarWriter {
   }
 
   private void add(Block first, CheckpointTree.Node checkpoint) {
-    long entry = Sidecar.entry(position, checkpoint.span());
+    long entry = Sidecar.entry(out.position(), checkpoint.span());
     entries[first.ordinal()] = entry;
     count++;
     int pages = plan.layout().pageCount();
@@ -137,6 +138,5 @@ final class SidecarWriter {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    position += length;
   }
 }

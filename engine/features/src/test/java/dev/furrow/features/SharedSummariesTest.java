@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.store.FileSet;
+import dev.furrow.store.FileTrees;
 import dev.furrow.store.RowComparison;
+import dev.furrow.store.Snapshot;
 import dev.furrow.store.SummaryOffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +82,30 @@ class SharedSummariesTest {
     assertThat(answers.getLast().matched()).hasSize(2);
     assertThat(answers.getLast().digestOfRest()).isZero();
     assertServes(1, "shop");
+  }
+
+  @Test
+  void aStoreThatIsCopiedToAPeerBringsItsSummariesAndCheckpoints() {
+    fill(copy, 1, "shop");
+    builder.flush();
+    builder.summaries.write(builder.store, builder.now(), builder.now() + 7 * Times.HOUR);
+    try (Snapshot lent = builder.store.snapshot(/* withDerived= */ true)) {
+      assertThat(lent.files()).anyMatch(file -> file.toString().endsWith(".checkpoints"));
+      copy.restart(() -> replaceFiles(root.resolve("copy"), lent.files()));
+    }
+    assertServes(1, "shop");
+  }
+
+  private static void replaceFiles(Path folder, List<Path> files) {
+    try {
+      FileTrees.delete(folder);
+      Files.createDirectory(folder);
+      for (Path file : files) {
+        Files.copy(file, folder.resolve(file.getFileName()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

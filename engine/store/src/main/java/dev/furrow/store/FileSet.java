@@ -11,7 +11,21 @@ import java.util.List;
  */
 public record FileSet(int tableId, List<File> files, List<Codes> codes) {
   /** One file, known by its bytes. */
-  public record File(String sha256, long bytes) {}
+  public record File(String sha256, long bytes) {
+    private static final String DERIVED = "crc32c-";
+
+    /**
+     * One that is never kept for long and is verified at each read, such as a summary. It goes by a
+     * checksum, since a SHA-256 would cost a tenth as much again as making it.
+     */
+    public static File derived(long checksum, long bytes) {
+      return new File(DERIVED + Long.toHexString(checksum) + "-" + bytes, bytes);
+    }
+
+    public boolean goesByChecksum() {
+      return sha256.startsWith(DERIVED);
+    }
+  }
 
   /** The first so many values of a column's dictionary. */
   public record Codes(int column, int size, long digest) {}

@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.store.pacing.Background;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,8 @@ public final class FileTrees {
     if (Files.exists(root)) {
       try (Stream<Path> paths = Files.walk(root)) {
         for (Path path : paths.toList().reversed()) {
+          // Some file systems discard the blocks at once, which holds up reads as a write does.
+          Background.paceDisk(path.toFile().length() / 8);
           Files.deleteIfExists(path);
         }
       }

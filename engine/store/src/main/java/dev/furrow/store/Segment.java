@@ -31,7 +31,7 @@ public interface Segment {
   void forEachRun(Consumer<List<Block>> visitor);
 
   /**
-   * Names a file of derived data. It is deleted with the segment, and left out of snapshots.
+   * Names a file of derived data. It is deleted with the segment, and left out of backups.
    *
    * @param name letters, digits, dots and hyphens
    */

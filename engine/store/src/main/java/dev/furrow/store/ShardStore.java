@@ -181,7 +181,12 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
   ArchivedRuns archived();
 
   /** Pins the files of {@link #flushed()}. Call {@link #flush()} first for a recent one. */
-  Snapshot snapshot();
+  default Snapshot snapshot() {
+    return snapshot(/* withDerived= */ false);
+  }
+
+  /** The same, perhaps with the sidecars and summaries, so that a new copy is quick at once. */
+  Snapshot snapshot(boolean withDerived);
 
   /**
    * Makes an empty folder a store as of {@link #flushed()}, by hard links. See {@link Heritage}.

@@ -29,7 +29,7 @@ public interface Snapshot extends AutoCloseable {
 
   /**
    * Null where the store has recorded none. Apart from the manifest, such a file has a random name,
-   * which never stands for other bytes.
+   * which never stands for other bytes, or is a sidecar, of which any version will do.
    */
   @Nullable String sha256(Path file);
 

@@ -1,24 +1,14 @@
 package dev.furrow.replication.node;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.furrow.core.FileDigests;
 import dev.furrow.core.backup.Lease;
 import dev.furrow.store.CorruptStoreException;
+import dev.furrow.store.bytes.FileOutput;
 import java.io.File;
-import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,16 +24,20 @@ final class IncomingFiles {
   private static final String PART = ".part";
   private static final long SPARE_BYTES = 256 << 20;
 
-  /** Syncing as it goes keeps a backlog of dirty pages from stalling the write-ahead log. */
-  private static final int SYNC_EVERY_BYTES = 32 << 20;
-
   interface Source {
     /** Writes a file, by its index, from an offset to its end. */
-    void copy(int file, long offset, OutputStream out) throws IOException;
+    void copy(int file, long offset, Sink out) throws IOException;
+  }
+
+  interface Sink {
+    void write(byte[] bytes, int offset, int length) throws IOException;
   }
 
   private final Path folder;
   private final List<Path> ownStores;
+
+  /** The files that this attempt has found to have their SHA-256. */
+  private final Set<String> verified = new HashSet<>();
 
   /**
    * @param ownStores outdated or damaged, but most of their files may be the very ones wanted
@@ -53,8 +47,12 @@ final class IncomingFiles {
     this.ownStores = ownStores;
   }
 
-  /** Fetches what is missing of a store's files, and links them all into an empty folder. */
-  void gather(List<Lease.File> files, Source source, Path store) throws IOException {
+  /**
+   * Fetches what is missing of a store's files, and links them all into an empty folder.
+   *
+   * @return the names of those that it has not just verified
+   */
+  Set<String> gather(List<Lease.File> files, Source source, Path store) throws IOException {
     Files.createDirectories(folder);
     // The last is the manifest, whose name says nothing of its bytes.
     keepOnly(files.subList(0, files.size() - 1));
@@ -76,6 +74,10 @@ final class IncomingFiles {
       }
       Files.createLink(store.resolve(file.name()), whole(file));
     }
+    return files.stream()
+        .filter(file -> !verified.contains(file.sha256()))
+        .map(Lease.File::name)
+        .collect(Collectors.toSet());
   }
 
   /** After the store has proved damaged: the next attempt verifies each file again, or drops it. */
@@ -125,6 +127,7 @@ final class IncomingFiles {
         return false;
       }
       Files.createLink(whole(file), own);
+      verified.add(file.sha256());
       return true;
     } catch (IOException unreadable) {
       return false;
@@ -134,16 +137,21 @@ final class IncomingFiles {
   /** Drops the file if what an earlier attempt left of it was wrong, as after a power cut. */
   private void fetch(Lease.File file, int index, Source source) throws IOException {
     Path part = part(whole(file));
-    MessageDigest digest = FileDigests.newSha256();
     long kept;
-    try (FileChannel channel = FileChannel.open(part, CREATE, READ, WRITE)) {
-      kept =
-          Channels.newInputStream(channel)
-              .transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-      source.copy(index, kept, new DigestOutputStream(new Syncing(channel), digest));
-      channel.force(true);
+    String sha256;
+    try (FileOutput out = FileOutput.resumed(part)) {
+      kept = out.position();
+      try {
+        source.copy(index, kept, out::write);
+      } finally {
+        out.sync();
+      }
+      sha256 = out.sha256();
     }
-    if (file.sha256() == null || file.sha256().equals(HexFormat.of().formatHex(digest.digest()))) {
+    if (sha256.equals(file.sha256())) {
+      verified.add(sha256);
+    }
+    if (file.sha256() == null || sha256.equals(file.sha256())) {
       Files.move(part, whole(file));
       return;
     }
@@ -164,26 +172,6 @@ final class IncomingFiles {
   private List<Path> list() throws IOException {
     try (Stream<Path> paths = Files.list(folder)) {
       return paths.toList();
-    }
-  }
-
-  private static final class Syncing extends FilterOutputStream {
-    private final FileChannel channel;
-    private long unsynced;
-
-    Syncing(FileChannel channel) {
-      super(Channels.newOutputStream(channel));
-      this.channel = channel;
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      out.write(bytes, offset, length);
-      unsynced += length;
-      if (unsynced >= SYNC_EVERY_BYTES) {
-        unsynced = 0;
-        channel.force(false);
-      }
     }
   }
 }

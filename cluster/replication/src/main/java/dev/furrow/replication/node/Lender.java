@@ -13,6 +13,7 @@ import dev.furrow.store.FileTrees;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.engine.Storage;
+import dev.furrow.store.pacing.Background;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -70,7 +71,7 @@ final class Lender implements Leases {
     }
     requirePurged(shard, store);
     // The peer will need the log from where this store ends, however long the copy takes.
-    Snapshot snapshot = store.snapshot();
+    Snapshot snapshot = store.snapshot(/* withDerived= */ true);
     return lend(shard, snapshot, snapshot.progress().position(), false);
   }
 
@@ -131,7 +132,8 @@ final class Lender implements Leases {
   }
 
   private Bytes.Writer onRead(String lease, int file, long offset) {
-    byte[] chunk = loan(lease).read(file, offset);
+    Loan loan = loan(lease);
+    byte[] chunk = Background.UPKEEP.call(() -> false, () -> loan.read(file, offset));
     return ShardPeers.body(chunk.length).sized(chunk);
   }
 
@@ -165,7 +167,7 @@ final class Lender implements Leases {
   void scrubHere(String lease) {
     Loan loan = loan(lease);
     try {
-      loan.inspect(files -> StoreFolder.verify(storage, peers.catalog(), files));
+      loan.inspect(files -> StoreFolder.verify(storage, peers.catalog(), files, _ -> true));
     } catch (CorruptStoreException e) {
       loans.remove(lease);
       loan.release();

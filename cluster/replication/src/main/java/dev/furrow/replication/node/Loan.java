@@ -6,8 +6,9 @@ import dev.furrow.core.backup.Lease;
 import dev.furrow.store.FileTrees;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.bytes.ArchivedFile;
+import dev.furrow.store.bytes.DirectFiles;
+import java.io.EOFException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,10 +70,11 @@ final class Loan {
     if (archived.get(file.name()) instanceof ArchivedFile away) {
       return away.readUncached(offset, Lease.CHUNK_BYTES);
     }
-    try (RandomAccessFile in = new RandomAccessFile(folder.resolve(file.name()).toFile(), "r")) {
-      byte[] chunk = new byte[(int) Math.min(Lease.CHUNK_BYTES, file.bytes() - offset)];
-      in.seek(offset);
-      in.readFully(chunk);
+    try {
+      byte[] chunk = DirectFiles.readChunk(folder.resolve(file.name()), offset);
+      if (chunk.length != Math.min(Lease.CHUNK_BYTES, file.bytes() - offset)) {
+        throw new EOFException(file.name());
+      }
       return chunk;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -3,14 +3,16 @@ package dev.furrow.replication.node;
 import dev.furrow.core.Futures;
 import dev.furrow.core.backup.Lease;
 import dev.furrow.store.CorruptStoreException;
+import dev.furrow.store.pacing.Background;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /** Copies peers' stores to this node, a few at a time. */
 final class StoreCopier {
@@ -26,19 +28,40 @@ final class StoreCopier {
     this.lender = lender;
   }
 
-  /** Fills an empty folder with a peer's store, and has {@code verify} check it. */
+  /**
+   * Fills an empty folder with a peer's store, at the pace of upkeep.
+   *
+   * @param verify checks it, given the names of the files that may be damaged
+   */
   void download(
-      String peer, int shard, long beyond, IncomingFiles incoming, Path folder, Runnable verify)
+      String peer,
+      int shard,
+      long beyond,
+      IncomingFiles incoming,
+      Path folder,
+      Consumer<Set<String>> verify)
+      throws IOException {
+    Background.UPKEEP.runIo(() -> downloadNow(peer, shard, beyond, incoming, folder, verify));
+  }
+
+  private void downloadNow(
+      String peer,
+      int shard,
+      long beyond,
+      IncomingFiles incoming,
+      Path folder,
+      Consumer<Set<String>> verify)
       throws IOException {
     downloads.acquireUninterruptibly();
     Thread renewer = null;
     try {
       Lease lease = Futures.await(lender.borrow(peer, shard, beyond));
       renewer = Thread.startVirtualThread(() -> keepRenewing(lease));
-      incoming.gather(
-          lease.files(), (file, offset, out) -> downloadRest(lease, file, offset, out), folder);
+      Set<String> unverified =
+          incoming.gather(
+              lease.files(), (file, offset, out) -> downloadRest(lease, file, offset, out), folder);
       awaitCatalog(lease.time());
-      verify.run();
+      verify.accept(unverified);
     } catch (CorruptStoreException e) {
       incoming.doubt();
       // Most likely the peer's own file is damaged, and it would go on offering it.
@@ -59,7 +82,7 @@ final class StoreCopier {
     }
   }
 
-  private void downloadRest(Lease lease, int file, long offset, OutputStream out)
+  private void downloadRest(Lease lease, int file, long offset, IncomingFiles.Sink out)
       throws IOException {
     long size = lease.files().get(file).bytes();
     Queue<CompletableFuture<byte[]>> window = new ArrayDeque<>();
@@ -67,7 +90,8 @@ final class StoreCopier {
       for (; asked < size && window.size() < CHUNKS_IN_FLIGHT; asked += Lease.CHUNK_BYTES) {
         window.add(lender.read(lease.node(), lease.id(), file, asked));
       }
-      out.write(Futures.await(window.remove()));
+      byte[] chunk = Futures.await(window.remove());
+      out.write(chunk, 0, chunk.length);
     }
   }
 

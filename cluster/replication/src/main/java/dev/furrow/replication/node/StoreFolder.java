@@ -23,6 +23,7 @@ import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Snapshot;
 import dev.furrow.store.engine.Storage;
+import dev.furrow.store.pacing.Background;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -344,7 +345,8 @@ final class StoreFolder implements CopyStore {
                     position,
                     incoming,
                     partial,
-                    () -> verify(node.storage(), node.peers().catalog(), partial)));
+                    names ->
+                        verify(node.storage(), node.peers().catalog(), partial, names::contains)));
   }
 
   /** The flush spares both children a copy of the parent's tails. */
@@ -360,10 +362,10 @@ final class StoreFolder implements CopyStore {
     return addGeneration(source::forkInto);
   }
 
-  /** Reads every checksum of the store in a folder. */
-  static void verify(Storage storage, Catalog catalog, Path files) {
+  /** Opens the store in a folder, and reads every checksum of some of its files at least. */
+  static void verify(Storage storage, Catalog catalog, Path files, Predicate<String> names) {
     try (ShardStore store = storage.open(files, catalog::loadStates, _ -> {})) {
-      store.scrub();
+      store.scrub(names);
     }
   }
 
@@ -415,7 +417,7 @@ final class StoreFolder implements CopyStore {
     close();
     if (Files.exists(folder)) {
       LOG.info("Shard {}: deleting this copy, as the shard has moved or split", shard);
-      FileTrees.delete(folder);
+      Background.UPKEEP.runIo(() -> FileTrees.delete(folder));
     }
   }
 

@@ -7,12 +7,12 @@ import dev.furrow.catalog.Sha256;
 import dev.furrow.core.backup.Lease;
 import dev.furrow.store.CorruptStoreException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,6 +24,7 @@ class IncomingFilesTest {
   @TempDir Path folder;
   private final List<Lease.File> files = new ArrayList<>();
   private final List<byte[]> contents = new ArrayList<>();
+  private Set<String> unverified = Set.of();
   private long sent;
   private long breakAfter = Long.MAX_VALUE;
 
@@ -45,6 +46,7 @@ class IncomingFilesTest {
     gatherAndCompare();
 
     assertThat(sent).isEqualTo(4 * SIZE);
+    assertThat(unverified).containsExactlyInAnyOrder("a.seg", "b.spill", "manifest");
   }
 
   @Test
@@ -109,13 +111,13 @@ class IncomingFilesTest {
 
   private void gatherAndCompare() throws IOException {
     Path store = Files.createTempDirectory(folder, "store");
-    incoming().gather(files, this::send, store);
+    unverified = incoming().gather(files, this::send, store);
     for (int i = 0; i < files.size(); i++) {
       assertThat(store.resolve(files.get(i).name())).hasBinaryContent(contents.get(i));
     }
   }
 
-  private void send(int file, long offset, OutputStream out) throws IOException {
+  private void send(int file, long offset, IncomingFiles.Sink out) throws IOException {
     for (int at = (int) offset; at < SIZE; at++, sent++) {
       if (sent == breakAfter) {
         throw new IOException("the peer is gone");

@@ -4,6 +4,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.TimeRange;
 import dev.furrow.store.bytes.Buffer;
+import dev.furrow.store.pacing.Background;
 import java.util.Arrays;
 import java.util.List;
 
@@ -20,6 +21,8 @@ public final class EntityWalk {
   private static final long HEAVY_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 64, 2 << 20, 32 << 20);
 
+  private static final int STEPS_PER_PACE = 16;
+
   private final Part.Cursor[] cursors;
 
   /** Each cursor's hash with its top bit flipped, so that signed comparison orders them. */
@@ -32,6 +35,7 @@ public final class EntityWalk {
   private final TimeRange range;
   private HashRange hashes = HashRange.ALL;
   private int currentCount;
+  private int steps;
 
   public EntityWalk(List<? extends Part> parts, Dictionaries dictionaries, TimeRange range) {
     this.cursors = parts.stream().map(Part::cursor).toArray(Part.Cursor[]::new);
@@ -74,6 +78,9 @@ public final class EntityWalk {
   /** Moves to the next entity that has blocks in the range. */
   public boolean next() {
     do {
+      if (++steps % STEPS_PER_PACE == 0) {
+        Background.pace();
+      }
       for (int i = 0; i < currentCount; i++) {
         int part = current[i];
         ended[part] = !cursors[part].next();

@@ -2,7 +2,9 @@ package dev.furrow.store.bytes;
 
 import static dev.furrow.store.bytes.ByteSource.PAGE_BYTES;
 
+import dev.furrow.store.pacing.Background;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
@@ -29,6 +31,21 @@ public final class DirectFiles {
   public static boolean areWanted() {
     long cacheBytes = Long.getLong("furrow.cacheBytes", 0);
     return cacheBytes > 0 && ExtentCache.isNeeded(cacheBytes);
+  }
+
+  /** Up to a MiB of a file that is being sent elsewhere, at the pace of background work. */
+  public static byte[] readChunk(Path path, long offset) throws IOException {
+    try (RandomAccessFile in = new RandomAccessFile(path.toFile(), "r")) {
+      byte[] chunk = new byte[Math.clamp(in.length() - offset, 0, MAX_BYTES)];
+      if (chunk.length < MAX_BYTES
+          || !areWanted()
+          || read(path, offset, chunk, 0, MAX_BYTES) < MAX_BYTES) {
+        in.seek(offset);
+        in.readFully(chunk);
+      }
+      Background.paceDisk(chunk.length);
+      return chunk;
+    }
   }
 
   static int read(Path path, long offset, byte[] target, int at, int length) {

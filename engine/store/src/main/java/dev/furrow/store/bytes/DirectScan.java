@@ -1,6 +1,7 @@
 package dev.furrow.store.bytes;
 
 import dev.furrow.store.CorruptStoreException;
+import dev.furrow.store.pacing.Background;
 import java.nio.file.Path;
 import java.util.Arrays;
 
@@ -56,6 +57,7 @@ public final class DirectScan implements ByteSource {
     for (long to = end + length; !isRefused && end < Math.min(to, size()); ) {
       int read = DirectFiles.read(path(), end, held, (int) (end - start), (int) (to - end));
       end += read;
+      Background.paceDisk(read);
       isRefused =
           read == 0; // The file has been merged away, or its file system has no direct reads.
     }

@@ -24,16 +24,16 @@ public final class Downloads {
    */
   public static long fetch(FileSet.File file, FileSet.Source source, Path path, Health health)
       throws IOException {
-    try (FileOutput out = FileOutput.identified(path)) {
+    try (FileOutput out =
+        file.goesByChecksum() ? new FileOutput(path) : FileOutput.identified(path)) {
       for (boolean goesOn = true; goesOn && out.position() < file.bytes(); ) {
         byte[] chunk = source.read(file.sha256(), out.position());
         health.check();
-        out.buffer().append(chunk, 0, chunk.length);
-        out.drainIfFull();
+        out.write(chunk, 0, chunk.length);
         goesOn = chunk.length > 0;
       }
       out.sync();
-      if (!out.sha256().equals(file.sha256())) {
+      if (!out.describe().equals(file)) {
         throw FurrowException.unavailable("a peer sent other bytes than the file " + file.sha256());
       }
       return out.checksum();

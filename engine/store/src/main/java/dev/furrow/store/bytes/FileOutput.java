@@ -1,6 +1,7 @@
 package dev.furrow.store.bytes;
 
 import dev.furrow.core.FileDigests;
+import dev.furrow.store.FileSet;
 import dev.furrow.store.pacing.Background;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,6 +27,9 @@ public final class FileOutput implements AutoCloseable {
 
   private static final int SMALL_BYTES = 32 * 1024;
 
+  /** Looking at the clock for each small record would add a tenth to its cost. */
+  private static final int PACED_BYTES = 4 * 1024;
+
   private final Path path;
   private final FileChannel channel;
   private final Buffer buffer = new Buffer();
@@ -37,10 +41,32 @@ public final class FileOutput implements AutoCloseable {
 
   private long written;
   private long synced;
+  private long pacesAt = PACED_BYTES;
 
   public FileOutput(Path path) throws IOException {
+    this(path, StandardOpenOption.CREATE_NEW);
+  }
+
+  private FileOutput(Path path, StandardOpenOption creation) throws IOException {
     this.path = path;
-    channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    channel = FileChannel.open(path, creation, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  /** An {@link #identified} one that goes on after whatever the file has, if it exists. */
+  public static FileOutput resumed(Path path) throws IOException {
+    FileOutput out = new FileOutput(path, StandardOpenOption.CREATE);
+    try {
+      out.sha256 = FileDigests.newSha256();
+      for (long size = out.channel.size(); out.written < size; ) {
+        byte[] chunk = DirectFiles.readChunk(path, out.written);
+        out.buffer.append(chunk, 0, chunk.length);
+        out.pass(chunk.length);
+      }
+      return out;
+    } catch (IOException | RuntimeException e) {
+      out.close();
+      throw e;
+    }
   }
 
   /** One that also knows its {@link #sha256}. */
@@ -81,6 +107,19 @@ public final class FileOutput implements AutoCloseable {
     }
   }
 
+  /** Describes a finished file to a peer, by its checksum unless it is {@link #identified}. */
+  public FileSet.File describe() {
+    return sha256 == null
+        ? FileSet.File.derived(checksum(), position())
+        : new FileSet.File(sha256(), position());
+  }
+
+  /** Appends bytes, and writes them if enough have gathered. */
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    buffer.append(bytes, offset, length);
+    drainIfFull();
+  }
+
   public void alignTo(int boundary) {
     while (position() % boundary != 0) {
       buffer.fixed(0, 1);
@@ -88,7 +127,10 @@ public final class FileOutput implements AutoCloseable {
   }
 
   public void drainIfFull() throws IOException {
-    Background.pace();
+    if (position() >= pacesAt) {
+      pacesAt = position() + PACED_BYTES;
+      Background.pace();
+    }
     int piece = isDirect ? DirectFiles.MAX_BYTES : DRAIN_BYTES;
     if (buffer.size() >= piece) {
       drainPieces();
@@ -112,8 +154,13 @@ public final class FileOutput implements AutoCloseable {
     }
   }
 
-  public void sync() throws IOException {
+  /** Writes all that is left, for a file that need not outlast a power cut. */
+  public void finish() throws IOException {
     drain(buffer.size());
+  }
+
+  public void sync() throws IOException {
+    finish();
     force();
   }
 
@@ -138,7 +185,10 @@ public final class FileOutput implements AutoCloseable {
     System.arraycopy(buffer.bytes(), length, buffer.bytes(), 0, buffer.size() - length);
     buffer.truncate(buffer.size() - length);
     written += length;
-    Background.paceDisk(length);
+    // Small files, such as a manifest's, may be written under a lock.
+    if (length >= DRAIN_BYTES) {
+      Background.paceDisk(length);
+    }
   }
 
   @Override

@@ -519,10 +519,10 @@ public final class FolderStore implements ShardStore {
   }
 
   @Override
-  public Snapshot snapshot() {
+  public Snapshot snapshot(boolean withDerived) {
     health.check();
     try {
-      return segments.snapshot();
+      return segments.snapshot(withDerived);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

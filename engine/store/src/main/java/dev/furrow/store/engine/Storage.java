@@ -252,7 +252,8 @@ public final class Storage implements AutoCloseable {
   }
 
   Executor flushThreads() {
-    return upkeep.counting(flushThreads);
+    Executor threads = upkeep.counting(flushThreads);
+    return job -> threads.execute(() -> Background.UPKEEP.run(budget::isRunningOut, job));
   }
 
   long fileBytes() {

@@ -206,8 +206,13 @@ public final class Folder {
         .anyMatch(kept -> kept.getValue() < purge && !Files.notExists(kept.getKey()));
   }
 
-  /** Makes hard links, which keep the files whatever compaction does next. */
-  Snapshot snapshot(Manifest manifest, ArchiveCache archive) throws IOException {
+  /**
+   * Makes hard links, which keep the files whatever compaction does next.
+   *
+   * @param withDerived whether sidecars and summaries are among them
+   */
+  Snapshot snapshot(Manifest manifest, ArchiveCache archive, boolean withDerived)
+      throws IOException {
     Path folder = Files.createTempDirectory(path, SNAPSHOT);
     lingering.keySet().removeIf(Files::notExists);
     lingering.put(folder, manifest.purge().ended());
@@ -236,6 +241,9 @@ public final class Folder {
         Path file = require(spill.fileName(), spill.bytes());
         files.add(Files.createLink(folder.resolve(spill.fileName()), file));
       }
+      if (withDerived) {
+        files.addAll(linkDerived(folder));
+      }
       files.add(Files.write(folder.resolve(MANIFEST), manifest.encode()));
       return new LinkedSnapshot(manifest, archive, List.copyOf(files), digests, folder);
     } catch (IOException | RuntimeException e) {
@@ -251,16 +259,24 @@ public final class Folder {
     try (FileChannel manifest = FileChannel.open(target.resolve(MANIFEST))) {
       manifest.force(true);
     }
+  }
+
+  /** Drafts, and the sidecars of segments that are being written, may still change. */
+  private List<Path> linkDerived(Path target) throws IOException {
+    List<Path> links = new ArrayList<>();
     for (Path file : list(path)) {
       String name = name(file);
-      if ((name.contains(SEGMENT + ".") || name.endsWith(".summary")) && !name.endsWith("draft")) {
+      boolean isSidecar =
+          name.contains(SEGMENT + ".") && Files.exists(target.resolve(owningSegment(file)));
+      if ((isSidecar || name.endsWith(".summary")) && !name.endsWith("draft")) {
         try {
-          Files.createLink(target.resolve(name), file);
+          links.add(Files.createLink(target.resolve(name), file));
         } catch (NoSuchFileException _) {
-          // It has just been replaced, and the child can build its own.
+          // It has just been replaced, and the new copy can build its own.
         }
       }
     }
+    return links;
   }
 
   private record LinkedSnapshot(

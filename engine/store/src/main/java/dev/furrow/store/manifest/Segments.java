@@ -626,13 +626,13 @@ public final class Segments {
     unlisted.forEach(SegmentFile::release);
   }
 
-  public synchronized Snapshot snapshot() throws IOException {
-    return folder.snapshot(manifest, archive);
+  public synchronized Snapshot snapshot(boolean withDerived) throws IOException {
+    return folder.snapshot(manifest, archive, withDerived);
   }
 
   /** Hard-links the saved store into an empty folder, with its sidecars and summaries. */
   public void forkInto(Path target) throws IOException {
-    try (Snapshot snapshot = snapshot()) {
+    try (Snapshot snapshot = snapshot(/* withDerived= */ true)) {
       folder.fork(snapshot, target);
     }
   }

@@ -63,6 +63,11 @@ public final class MemoryBudget {
     notifyAll();
   }
 
+  /** Whether applying will soon have to wait, unless flushes go as fast as they can. */
+  public boolean isRunningOut() {
+    return tails.isRunningOut() || others.isRunningOut();
+  }
+
   public boolean isExceeded() {
     return tails.isExceeded() || others.isExceeded();
   }

@@ -23,6 +23,11 @@ public final class RowAllowance {
     return filling.get() > flushAt;
   }
 
+  /** Whether half of the slack is gone. */
+  boolean isRunningOut() {
+    return bytes() > (flushAt + limit) / 2;
+  }
+
   /** False while nothing is being flushed, since waiting would then free nothing. */
   boolean isExceeded() {
     long flushing = frozen.get();

@@ -1,5 +1,6 @@
 package dev.furrow.store.pacing;
 
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -80,7 +81,7 @@ public enum Background {
    *
    * @param isDue whether its deadline is near, as when memory runs out; it is not held back then
    */
-  public <T> T call(BooleanSupplier isDue, Supplier<T> work) {
+  public <T extends @Nullable Object> T call(BooleanSupplier isDue, Supplier<T> work) {
     Slice outer = OF_THREAD.get();
     OF_THREAD.set(new Slice(this, isDue));
     try {
@@ -102,6 +103,29 @@ public enum Background {
               work.run();
               return true;
             });
+  }
+
+  /** Work on files. */
+  public interface Io {
+    void run() throws IOException;
+  }
+
+  /** As {@link #run}, for work on files that has no deadline. */
+  public void runIo(Io work) throws IOException {
+    IOException failure =
+        call(
+            () -> false,
+            () -> {
+              try {
+                work.run();
+                return null;
+              } catch (IOException e) {
+                return e;
+              }
+            });
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /** Daemon threads that do all their work at this rank. Those for bulk work are also nice. */

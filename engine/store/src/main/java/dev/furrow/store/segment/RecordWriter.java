@@ -13,7 +13,11 @@ public final class RecordWriter implements AutoCloseable {
   private int start;
 
   public RecordWriter(Path path, long magic) throws IOException {
-    out = FileOutput.identified(path);
+    this(path, magic, FileOutput.identified(path));
+  }
+
+  public RecordWriter(Path path, long magic, FileOutput out) {
+    this.out = out;
     index = new HashIndexWriter(path.resolveSibling(path.getFileName() + ".index"));
     out.buffer().fixed(magic, Long.BYTES);
   }
@@ -28,7 +32,7 @@ public final class RecordWriter implements AutoCloseable {
   }
 
   public FileSet.File describe() {
-    return new FileSet.File(out.sha256(), out.position());
+    return out.describe();
   }
 
   /** Starts a record, and returns the buffer to append the rest to. */

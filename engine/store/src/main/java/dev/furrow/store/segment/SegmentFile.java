@@ -17,6 +17,7 @@ import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.bytes.LocalFile;
 import dev.furrow.store.legacy.DirectoryV1;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.store.segment.SegmentInfo.Bounds;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -267,6 +268,7 @@ public final class SegmentFile implements StoredPart {
       } else if (!cursor.next()) {
         return;
       }
+      Background.pace();
       blocks.reset(dictionaries, TimeRange.ALL.from(), TimeRange.ALL.to());
       cursor.addBlocks(blocks);
       List<Block> run = new ArrayList<>();

@@ -11,6 +11,7 @@ import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.Health;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.store.table.BackdatedLoads;
 import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.StoreTable;
@@ -59,6 +60,7 @@ abstract class RecordMaker implements SummaryWriter {
   /** Starts on an entity, given its blocks in the pinned runs. Returns whether it gets records. */
   final boolean begin(BlockSet blocks, long leastRows) {
     health.check();
+    Background.pace();
     long rows = 0;
     horizon = Times.BEGINNING;
     isPatched = false;

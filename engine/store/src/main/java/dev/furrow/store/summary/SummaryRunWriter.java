@@ -2,6 +2,7 @@ package dev.furrow.store.summary;
 
 import dev.furrow.store.FileSet;
 import dev.furrow.store.bytes.Buffer;
+import dev.furrow.store.bytes.FileOutput;
 import dev.furrow.store.segment.RecordWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,7 +56,7 @@ final class SummaryRunWriter implements AutoCloseable {
 
   private RecordWriter beginFile() throws IOException {
     paths.add(shelf.newDraft(label.tableId()));
-    return new RecordWriter(paths.getLast(), SummaryFile.MAGIC);
+    return new RecordWriter(paths.getLast(), SummaryFile.MAGIC, new FileOutput(paths.getLast()));
   }
 
   private void finishFile(boolean isLast) throws IOException {

@@ -64,7 +64,7 @@ public final class PeerFiles implements AutoCloseable {
   private final Executor threads;
 
   /** They never wait for a peer, whose upkeep may be waiting for them. */
-  private final ExecutorService pool = Background.BULK.pool("lend", 2);
+  private final ExecutorService pool = Background.UPKEEP.pool("lend", 2);
 
   public PeerFiles(
       LocalNode self,
