@@ -1,11 +1,13 @@
 package dev.furrow.store.bytes;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.furrow.store.bytes.Libc.Call;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -40,6 +42,16 @@ public final class DirectReads implements AutoCloseable {
   private static final int RESULT = 16;
   private static final int EINVAL = 22;
 
+  // struct aio_ring, from fs/aio.c, where the kernel leaves the events. A context is its address.
+  private static final int RING_SIZE = 4;
+  private static final int RING_HEAD = 8;
+  private static final int RING_TAIL = 12;
+  private static final int RING_MAGIC = 16;
+  private static final int RING_INCOMPATIBILITIES = 24;
+  private static final int RING_EVENTS = 32;
+  private static final int KNOWN_MAGIC = 0xa10a10a1;
+  private static final VarHandle INTS = JAVA_INT.varHandle();
+
   /** Or a read might go to whatever took the number of a descriptor that was just closed. */
   private static final ReadWriteLock DESCRIPTORS = new ReentrantReadWriteLock();
 
@@ -57,12 +69,11 @@ public final class DirectReads implements AutoCloseable {
     void finish(long bytes);
   }
 
-  private final long context;
+  private final MemorySegment ring;
+  private final int ringSize;
   private final int signal;
   private final MemorySegment requests = Libc.reserve(MAX_IN_FLIGHT * REQUEST_BYTES);
   private final MemorySegment pointers = Libc.reserve(MAX_IN_FLIGHT * Long.BYTES);
-  private final MemorySegment events = Libc.reserve(MAX_IN_FLIGHT * EVENT_BYTES);
-  private final MemorySegment noWait = Libc.reserve(2 * Long.BYTES);
   private final Deque<Read> waiting = new ArrayDeque<>();
   private final Deque<Read> refused = new ArrayDeque<>();
   private final @Nullable Read[] inFlight = new Read[MAX_IN_FLIGHT];
@@ -72,8 +83,9 @@ public final class DirectReads implements AutoCloseable {
   private long startedBytes;
   private boolean isClosed;
 
-  private DirectReads(long context, int signal) {
-    this.context = context;
+  private DirectReads(MemorySegment header, int signal) {
+    ringSize = header.get(JAVA_INT, RING_SIZE);
+    ring = header.reinterpret(RING_EVENTS + (long) ringSize * EVENT_BYTES);
     this.signal = signal;
     for (int slot = 0; slot < MAX_IN_FLIGHT; slot++) {
       freeSlots.add(slot);
@@ -81,12 +93,17 @@ public final class DirectReads implements AutoCloseable {
     }
   }
 
-  /** Null if the kernel refuses. */
+  /** Null if the kernel refuses, or only imitates Linux. */
   public static @Nullable DirectReads open() {
     MemorySegment context = Libc.reserve(Long.BYTES);
     int signal = (int) Call.EVENTFD.make(0, Libc.CLOSE_ON_EXEC);
     if (signal >= 0 && Call.IO_SETUP.make(MAX_IN_FLIGHT, context.address()) == 0) {
-      return new DirectReads(context.get(JAVA_LONG, 0), signal);
+      MemorySegment ring = context.get(ADDRESS, 0).reinterpret(RING_EVENTS);
+      if (ring.get(JAVA_INT, RING_MAGIC) == KNOWN_MAGIC
+          && ring.get(JAVA_INT, RING_INCOMPATIBILITIES) == 0) {
+        return new DirectReads(ring, signal);
+      }
+      Call.IO_DESTROY.make(ring.address(), 0);
     }
     Call.CLOSE.make(signal, 0);
     return null;
@@ -163,7 +180,7 @@ public final class DirectReads implements AutoCloseable {
   private void start(int count) {
     for (long next = 0; next < count; ) {
       long list = pointers.address() + next * Long.BYTES;
-      long started = isClosed ? -1 : Call.IO_SUBMIT.make(context, count - next, list, 0, 0);
+      long started = isClosed ? -1 : Call.IO_SUBMIT.make(ring.address(), count - next, list, 0, 0);
       if (started <= 0) {
         refused.add(take(requests.get(JAVA_LONG, next * REQUEST_BYTES)));
       }
@@ -173,14 +190,19 @@ public final class DirectReads implements AutoCloseable {
 
   /** Finishes the reads that are done, and starts those that follow. It does not wait. */
   public void reap() {
-    long count =
-        Call.IO_GETEVENTS.make(context, 0, MAX_IN_FLIGHT, events.address(), noWait.address());
-    for (long at = 0; at < count * EVENT_BYTES; at += EVENT_BYTES) {
-      long result = events.get(JAVA_LONG, at + RESULT);
+    while (!isClosed) {
+      int head = ring.get(JAVA_INT, RING_HEAD);
+      if (head == (int) INTS.getAcquire(ring, (long) RING_TAIL)) {
+        break;
+      }
+      long at = RING_EVENTS + (long) head * EVENT_BYTES;
+      Read read = take(ring.get(JAVA_LONG, at));
+      long result = ring.get(JAVA_LONG, at + RESULT);
+      INTS.setRelease(ring, (long) RING_HEAD, head + 1 == ringSize ? 0 : head + 1);
       if (result == -EINVAL) {
         sectorBytes = ByteSource.PAGE_BYTES;
       }
-      take(events.get(JAVA_LONG, at)).finish(result);
+      read.finish(result);
     }
     submit();
   }
@@ -197,7 +219,7 @@ public final class DirectReads implements AutoCloseable {
   public void close() {
     if (!isClosed) {
       isClosed = true;
-      Call.IO_DESTROY.make(context, 0);
+      Call.IO_DESTROY.make(ring.address(), 0);
       Call.CLOSE.make(signal, 0);
       for (int slot = 0; slot < MAX_IN_FLIGHT; slot++) {
         if (inFlight[slot] != null) {

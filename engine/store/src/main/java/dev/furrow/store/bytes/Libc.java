@@ -38,7 +38,6 @@ final class Libc {
     EVENTFD(290, 19),
     IO_SETUP(206, 0),
     IO_DESTROY(207, 1),
-    IO_GETEVENTS(208, 4),
     IO_SUBMIT(209, 2),
     MLOCK(149, 228);
 
