@@ -381,7 +381,7 @@ final class Node implements AutoCloseable {
     serve(new DistributionRoutes(timeline, calls, training, disclosures));
     serve(new InferenceRoutes(timeline, workers, models, scoring, rehearsals::holderRefusals));
 
-    WarmUp warmUp = own(new WarmUp(dataFolder, timeline, shards, models, evaluators));
+    WarmUp warmUp = own(new WarmUp(self.name(), dataFolder, timeline, shards, models, evaluators));
     addAdministration(rehearsals, warmUp, fetchFirst);
     return new RequestTraces(
             logs, rehearsals::saveCalls, warmUp::deleteScratch, kafka::settleRejects)

@@ -68,6 +68,7 @@ public final class WarmUp implements AutoCloseable {
 
   private record Subject(ShardStore store, EntityKey entity) {}
 
+  private final String self;
   private final Path scratch;
   private final Timeline timeline;
   private final Shards shards;
@@ -77,11 +78,12 @@ public final class WarmUp implements AutoCloseable {
   private volatile boolean compiled;
   private volatile int modelsSeen;
   private volatile long copiesSeen;
-  private @Nullable CompletableFuture<Void> rehearsal;
+  private volatile @Nullable CompletableFuture<Void> rehearsal;
 
   public WarmUp(
-      Path dataFolder, Timeline timeline, Shards shards, Models models, Evaluators evaluators) {
+      String self, Path dataFolder, Timeline timeline, Shards shards, Models models, Evaluators evaluators) {
     scratch = DataPlace.WARM_UP.in(dataFolder);
+    this.self = self;
     this.timeline = timeline;
     this.shards = shards;
     this.models = models;
@@ -100,12 +102,29 @@ public final class WarmUp implements AutoCloseable {
     }
   }
 
-  /** The first call that finds the models loaded starts the rehearsal. */
+  /**
+   * The first call that finds the models loaded and the node's copies open starts the rehearsal.
+   * Any sooner, it would find no rows and end at once.
+   */
   public synchronized boolean isDone() {
-    if (rehearsal == null && models.settled()) {
+    if (rehearsal == null && hasOpenedItsCopies() && models.settled()) {
       rehearsal = start(1);
     }
-    return rehearsal != null && rehearsal.isDone();
+    return hasEnded();
+  }
+
+  /** Whether the first rehearsal is over. It neither waits nor starts one. */
+  public boolean hasEnded() {
+    return rehearsal instanceof CompletableFuture<Void> first && first.isDone();
+  }
+
+  private boolean hasOpenedItsCopies() {
+    Catalog catalog = timeline.catalog();
+    return catalog.created()
+        && CatalogFreshness.isInTouch(timeline)
+        && catalog.placements().stream()
+            .filter(placement -> placement.members().contains(self))
+            .allMatch(placement -> shards.local(placement.shard()) != null);
   }
 
   /**
@@ -113,10 +132,10 @@ public final class WarmUp implements AutoCloseable {
    * code would hurt.
    */
   private void rehearseWhatIsNew() {
-    if (!compiled
+    if (isDone()
+        && !compiled
         && !served().isEmpty()
-        && (served().size() > modelsSeen || freshCopies() > copiesSeen)
-        && isDone()) {
+        && (served().size() > modelsSeen || freshCopies() > copiesSeen)) {
       Futures.await(start(copiesSeen == 0 ? 1 : SUBJECTS));
     }
   }
