@@ -115,6 +115,9 @@ final class PlainEvents {
     long bytesBefore = routing.bytes();
     BitSet contested = routing.admit(entry, records, plain, now);
     appender.chargeLookUps(routing.bytes() - bytesBefore);
+    if (!contested.isEmpty()) {
+      keepRivalled(contested, rows, records, new RecentVersions(table, health, now), now);
+    }
     contested.or(records.rowsWith(Provenance::isOutOfTurn));
     // A posted row comes after whatever the shard has had.
     for (int row = contested.nextSetBit(0); row >= 0; row = contested.nextSetBit(row + 1)) {
@@ -129,6 +132,32 @@ final class PlainEvents {
     }
     contested.and(plain);
     return contested;
+  }
+
+  /**
+   * Clears the rows whose entity and time have had only earlier records of their own partition.
+   * Those are nearly all, even of a backlog, and judging one costs several times as much.
+   */
+  private static void keepRivalled(
+      BitSet contested, RowBatch rows, ProvenanceColumn records, RecentVersions recent, long now) {
+    BitSet unordered = SharedPlaces.outOfOrder(rows, contested);
+    for (int row = contested.nextSetBit(0); row >= 0; row = contested.nextSetBit(row + 1)) {
+      int partition = records.partition(row);
+      if (partition < 0 || unordered.get(row)) {
+        continue;
+      }
+      int own = row;
+      contested.clear(row);
+      recent.visit(
+          rows.entity(row),
+          new TimeRange(rows.eventTime(row), rows.eventTime(row) + 1),
+          rivalsAcceptedFrom(records, row, now),
+          (stored, at) -> {
+            if (postmarkOf(stored, at) instanceof Postmark mark && mark.partition() != partition) {
+              contested.set(own);
+            }
+          });
+    }
   }
 
   private void recall(NotedWrite write, Map<Place, Map<RowId, Event>> events, long acceptedFrom) {

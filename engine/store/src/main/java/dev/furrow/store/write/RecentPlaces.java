@@ -17,6 +17,8 @@ final class RecentPlaces {
   private static final int ROWS_PER_WORD = 4;
   private static final int LEAST_WORDS = 16;
   private static final int MOST_WORDS = 1 << 14;
+  private static final long MOST_BYTES = 512 << 10;
+  private static final long LEAST_MEMORY = 20 * Times.SECOND;
   private static final long FILLING_TIME = 2 * Times.SECOND;
 
   private static final class Filter {
@@ -97,14 +99,18 @@ final class RecentPlaces {
     Filter begun = new Filter(size, now);
     begun.earlier = newest;
     newest = begun;
-    bytes = 0;
-    int kept = 0;
-    for (Filter filter = begun; filter != null; filter = filter.earlier) {
-      bytes += (long) Long.BYTES * filter.words.length;
-      if (++kept == FILTERS && filter.earlier != null) {
-        unknownThrough = filter.earlier.lastAcceptedAt;
-        filter.earlier = null;
+    bytes = (long) Long.BYTES * size;
+    int kept = 1;
+    for (Filter last = begun; last.earlier instanceof Filter next; last = next) {
+      long more = (long) Long.BYTES * next.words.length;
+      // The small ones from the start of a backlog are asked about until its end.
+      boolean isWanted = kept++ < FILTERS || next.lastAcceptedAt > now - LEAST_MEMORY;
+      if (!isWanted || bytes + more > MOST_BYTES) {
+        unknownThrough = next.lastAcceptedAt;
+        last.earlier = null;
+        return;
       }
+      bytes += more;
     }
   }
 

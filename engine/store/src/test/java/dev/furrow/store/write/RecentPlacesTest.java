@@ -6,6 +6,7 @@ import dev.furrow.core.Times;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +46,14 @@ class RecentPlacesTest {
     }
     assertThat(claimed).isLessThan(rows / 2 / 100);
     assertThat(places.bytes()).isLessThanOrEqualTo(Math.min(512 << 10, 128L * rowsPerSecond));
+  }
+
+  @Test
+  void remembersABacklogFromItsStart() {
+    RecentPlaces places = new RecentPlaces(0, Times.MINUTE);
+    long claimed =
+        IntStream.range(0, 100_000).filter(i -> places.add(i, 1, Times.MINUTE + i, 1)).count();
+    assertThat(claimed).isLessThan(5_000);
   }
 
   @Test

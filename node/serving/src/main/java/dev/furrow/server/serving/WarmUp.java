@@ -81,7 +81,12 @@ public final class WarmUp implements AutoCloseable {
   private volatile @Nullable CompletableFuture<Void> rehearsal;
 
   public WarmUp(
-      String self, Path dataFolder, Timeline timeline, Shards shards, Models models, Evaluators evaluators) {
+      String self,
+      Path dataFolder,
+      Timeline timeline,
+      Shards shards,
+      Models models,
+      Evaluators evaluators) {
     scratch = DataPlace.WARM_UP.in(dataFolder);
     this.self = self;
     this.timeline = timeline;
