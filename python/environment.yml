@@ -13,6 +13,9 @@ dependencies:
   - onnx
   - skl2onnx
   - onnxmltools
+  - deltalake
+  - polars
+  - python-duckdb
   - kafka-python
   - python-xxhash
   - pytest

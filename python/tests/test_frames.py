@@ -101,8 +101,10 @@ def test_an_empty_load_must_be_asked_for(client: furrow.Client, view: str, write
 def test_a_load_that_lost_a_piece_is_not_published(
     client: furrow.Client, view: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    whole = furrow.client.pieces
-    monkeypatch.setattr(furrow.client, "pieces", lambda table, *rest: whole(table.slice(1), *rest))
+    whole = furrow.client.bodies
+    monkeypatch.setattr(
+        furrow.client, "bodies", lambda table, *rest, **named: whole(table.slice(1), *rest, **named)
+    )
 
     with pytest.raises(furrow.FurrowError, match="should have 2 rows"):
         client.load(view, pd.concat([FEE, FEE.assign(borrower=2)]), *RANGE)

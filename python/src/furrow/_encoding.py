@@ -6,7 +6,7 @@ import uuid
 from collections.abc import Iterable, Iterator
 from datetime import date, datetime, timedelta
 from decimal import Decimal
-from typing import Any, TypeAlias
+from typing import Any, Protocol, TypeAlias
 
 import numpy as np
 import pandas as pd
@@ -16,14 +16,21 @@ from tqdm.auto import tqdm
 from furrow.errors import FurrowError
 from furrow.results import Json
 
-Table: TypeAlias = pd.DataFrame | pa.Table
+
+class ArrowStream(Protocol):
+    """What Polars, DuckDB, Delta and most warehouses' drivers give."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+Table: TypeAlias = pd.DataFrame | pa.Table | ArrowStream
 Column: TypeAlias = pd.Series | pa.ChunkedArray
 
 # `json` can't write a number with given digits, so this marks the quotes to take off a text.
 _BARE = uuid.uuid4().hex
 
 # Half of what a node takes, which leaves room for the rest of a request.
-_BYTES_PER_PIECE = 8 << 20
+BYTES_PER_PIECE = 8 << 20
 
 
 def dumps(value: object, indent: int | None = None) -> bytes:
@@ -81,12 +88,33 @@ def is_null(value: object) -> bool:
 
 
 def to_arrow(table: Table) -> pa.Table:
-    if isinstance(table, pa.Table):
-        return table.replace_schema_metadata()
+    if not isinstance(table, pd.DataFrame):
+        whole = table if isinstance(table, pa.Table) else read_stream(table).read_all()
+        return without_views(whole).replace_schema_metadata()
     return pa.table({name: arrow_column(name, column) for name, column in columns_of(table).items()})
 
 
-def columns_of(table: Table) -> dict[str, Column]:
+def read_stream(rows: object) -> pa.RecordBatchReader:
+    if not hasattr(rows, "__arrow_c_stream__"):
+        raise TypeError(
+            f"rows must be a pandas DataFrame, an Arrow Table or an Arrow stream, not a {type(rows).__name__}"
+        )
+    return pa.RecordBatchReader.from_stream(rows)
+
+
+def without_views(table: pa.Table) -> pa.Table:
+    """Polars and Delta keep texts as views, which few of Arrow's functions take."""
+    for place, field in enumerate(table.schema):
+        column = table.column(place)
+        if field.type == pa.string_view():
+            table = table.set_column(place, field.name, column.cast(pa.large_string()))
+        elif pa.types.is_dictionary(field.type) and field.type.value_type == pa.string_view():
+            texts = [one.dictionary.cast(pa.large_string()).take(one.indices) for one in column.chunks]
+            table = table.set_column(place, field.name, pa.chunked_array(texts, pa.large_string()))
+    return table
+
+
+def columns_of(table: pd.DataFrame | pa.Table) -> dict[str, Column]:
     """With the levels of a named index, and with no value converted."""
     if isinstance(table, pd.DataFrame):
         named_index = any(name is not None for name in table.index.names)
@@ -95,10 +123,8 @@ def columns_of(table: Table) -> dict[str, Column]:
             (str(name), arrow_column(str(name), one) if isinstance(one.dtype, pd.ArrowDtype) else one)
             for name, one in frame.items()
         ]
-    elif isinstance(table, pa.Table):
-        columns = named_columns(table.schema, table.columns)
     else:
-        raise TypeError(f"rows must be a pandas DataFrame or an Arrow Table, not a {type(table).__name__}")
+        columns = named_columns(table.schema, table.columns)
     if len(dict(columns)) < len(columns):
         raise ValueError(f"two columns have one name, among {[name for name, _ in columns]}")
     return dict(columns)
@@ -191,7 +217,7 @@ def pieces(table: pa.Table, rows: int, label: str) -> Iterator[tuple[int, list[d
 
 
 def _halved_to_fit(rows: list[Json]) -> Iterator[list[Json]]:
-    if len(rows) == 1 or len(dumps(rows)) <= _BYTES_PER_PIECE:
+    if len(rows) == 1 or len(dumps(rows)) <= BYTES_PER_PIECE:
         yield rows
     else:
         yield from _halved_to_fit(rows[: len(rows) // 2])

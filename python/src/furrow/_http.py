@@ -59,6 +59,7 @@ def path(*segments: object) -> str:
 class _Write:
     """What the attempts at one write share."""
 
+    media_type: str
     id: str = field(default_factory=lambda: str(uuid.uuid4()))
     failures: list[FurrowError] = field(default_factory=list)
     begun_after: datetime | None = None
@@ -158,7 +159,7 @@ class Connection:
 
     def post(self, target: str, body: Json, *, wait: float = _USUAL_WAIT, retry_for: float = 30) -> Json:
         if _WRITES_ROWS.fullmatch(target.partition("?")[0]):
-            return self.write(target, body)
+            return self.write(target, dumps(body), "application/json")
         if _LONG_JOBS.fullmatch(target):
             wait = _LONG_JOB_WAIT
         if _BESIDE_THE_REGISTRY.fullmatch(target):
@@ -222,15 +223,14 @@ class Connection:
         content = None if body is None else dumps(body)
         return self._attempts(method, target, content, {}, [], wait=wait, retry_for=retry_for)
 
-    def write(self, target: str, rows: object) -> Json:
+    def write(self, target: str, content: bytes, media_type: str) -> Json:
         """Sends rows so that no attempt can take effect once this has returned.
 
         Attempts carry a deadline in the cluster's time, since this machine's clock may be wrong.
         If one goes unanswered, its deadline is waited out, even though another has succeeded.
         All have one id, so a shard stores only one.
         """
-        content = dumps(rows)
-        write = _Write()
+        write = _Write(media_type)
         failures = write.failures
         for stretch in _WRITE_STRETCHES:
             seconds = stretch * (_WRITE_SECONDS + _WRITE_SECONDS_PER_MIB * len(content) / 2**20)
@@ -252,7 +252,11 @@ class Connection:
         deadline = now + timedelta(seconds=seconds / slowdown)
         passes_at = time.monotonic() + seconds
         write.begun_after = write.begun_after or now
-        headers = {"Furrow-Deadline": deadline.isoformat(), "Furrow-Write-Id": write.id}
+        headers = {
+            "Content-Type": write.media_type,
+            "Furrow-Deadline": deadline.isoformat(),
+            "Furrow-Write-Id": write.id,
+        }
         retry = {"Furrow-Retry-Since": write.begun_after.isoformat()}
         failures = write.failures
         earlier = len(failures)

@@ -10,7 +10,7 @@ from typing import Any, TypeAlias
 import pandas as pd
 import pyarrow as pa
 
-from furrow._encoding import Column, Table, arrow_column, by_shortest_digits, columns_of, is_null
+from furrow._encoding import Column, arrow_column, by_shortest_digits, columns_of, is_null
 from furrow.errors import FurrowError
 
 Place: TypeAlias = tuple[str, ...]
@@ -38,19 +38,14 @@ class Flat:
         return pa.table({name: _as_struct(member) for name, member in record.items()})
 
 
-def flatten(rows: Table, names: Collection[str], paths: Mapping[str, str], optional: Collection[str]) -> Flat:
+def flatten(
+    rows: pd.DataFrame | pa.Table, names: Collection[str], paths: Mapping[str, str], optional: Collection[str]
+) -> Flat:
     """`names` are the declared columns, of which a row may leave out the `optional` ones."""
     places = {name: tuple(paths[name].split(".")) if name in paths else (name,) for name in names}
     ways = {way for at in places.values() for way in _ways_to(at)}
     needed = {way for name, at in places.items() if name not in optional for way in [*_ways_to(at), at]}
     given = columns_of(rows)
-
-    def spread(place: Place, column: Column) -> Iterator[tuple[Place, Column]]:
-        if place in ways and _has_objects(column):
-            for step, inner in _members(place, column, needed, given):
-                yield from spread((*place, step), inner)
-        else:
-            yield place, column
 
     found: dict[Place, Column] = {}
     objects = set()
@@ -59,7 +54,7 @@ def flatten(rows: Table, names: Collection[str], paths: Mapping[str, str], optio
         place = steps if name not in names and steps[:-1] in ways else (name,)
         if place in ways and (name not in names or _has_objects(column)):
             objects.add(place)
-        for at, inner in spread(place, column):
+        for at, inner in _spread(place, column, ways, needed, given):
             if found.setdefault(at, inner) is not inner:
                 raise FurrowError("bad_input", f"the table has {'.'.join(at)} twice")
 
@@ -80,6 +75,16 @@ def flatten(rows: Table, names: Collection[str], paths: Mapping[str, str], optio
     if values := ways & columns.keys():
         raise _no_object(min(values))
     return Flat(within_nulls | columns | moved, places)
+
+
+def _spread(
+    place: Place, column: Column, ways: set[Place], needed: set[Place], given: dict[str, Column]
+) -> Iterator[tuple[Place, Column]]:
+    if place in ways and _has_objects(column):
+        for step, inner in _members(place, column, needed, given):
+            yield from _spread((*place, step), inner, ways, needed, given)
+    else:
+        yield place, column
 
 
 def _ways_to(place: Place) -> list[Place]:

@@ -4,10 +4,11 @@ import re
 import time
 import warnings
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import datetime, timedelta
+from itertools import chain
 from pathlib import Path
 from typing import Any, Literal, Self
 from urllib.parse import urlencode
@@ -24,6 +25,7 @@ from furrow._http import Connection, path
 from furrow._intact import intact_key, intact_keys, require_intact, short_floats
 from furrow._manifest import Features, by_name, manifest_entry, spelled, with_categories
 from furrow._paths import flatten
+from furrow._streams import Body, bodies, parts
 from furrow.errors import FurrowError
 from furrow.results import (
     Erasure,
@@ -108,7 +110,7 @@ class Client:
         a row counts once.
         """
         route = path("views", target, "rows") if "@" in target else path("sources", target, "events")
-        receipts = self._send_rows(route, *self._rows_for(target, rows), f"Ingest {target}")
+        receipts = self._send_rows(route, self._bodies_for(target, rows), f"Ingest {target}")
         return max((datetime.fromisoformat(receipt["accepted_at"]) for receipt in receipts), default=None)
 
     def load(
@@ -568,16 +570,20 @@ class Client:
         return int(self.post("/v1/upgrade/finish", {})["level"])
 
     def _batch(self, begin: Json, rows: Table, options: Json) -> LoadReport:
-        table, per_request = self._rows_for(begin["target"], rows)
-        if not table.num_rows and begin["kind"] != "patch" and not options["allow_empty"]:
+        sizes: list[int] = []
+        unsent = self._bodies_for(begin["target"], rows, sizes.append)
+        first = next(unsent, None)
+        if first is None and begin["kind"] != "patch" and not options["allow_empty"]:
             raise FurrowError(
                 "refused", "there are no rows; to declare the range empty, pass allow_empty=True"
             )
-        options = options | {"rows": table.num_rows, "rows_may_repeat": True}
         load = path("loads", self.post(path("loads"), begin)["id"])
         published = False
         try:
-            self._send_rows(load + "/rows", table, per_request, f"Load {begin['target']}")
+            # Their order can't matter, since a batch with two different rows of one identity is refused.
+            every = chain([first] if first else [], unsent)
+            self._send_rows(load + "/rows", every, f"Load {begin['target']}", in_order=False)
+            options = options | {"rows": sum(sizes), "rows_may_repeat": True}
             report = parse(LoadReport, self._cluster.post(load + "/publish", options, wait=_LONG_WAIT))
             published = not options.get("dry_run")
             return report
@@ -587,22 +593,45 @@ class Client:
                 with suppress(FurrowError):
                     self._cluster.post(load + "/abandon", {}, retry_for=0)
 
-    def _rows_for(self, target: str, rows: Table) -> tuple[pa.Table, int]:
-        """Also how many fit a request. A node makes room for every declared column, given or not."""
+    def _bodies_for(
+        self, target: str, rows: Table, count: Callable[[int], None] = lambda _: None
+    ) -> Iterator[Body]:
         described = self.get(path("tables", target))
         schema, omissible = described["schema"], described["omissible"]
         keys = filter(None, [*schema.get("key_parts", [schema["entity_column"]]), schema.get("id_column")])
         times = {schema["time_column"]: "timestamp", "available_at": "timestamp"}
         types = times | _types(schema["fields"]) | dict.fromkeys(keys, "string")
-        flat = flatten(rows, types, schema.get("paths", {}), omissible["optional"] + omissible["awaited"])
-        require_intact(flat.declared(), types)
-        return flat.nested(), max(1, _CELLS_PER_REQUEST // max(len(types), len(flat.columns)))
+        paths = schema.get("paths", {})
+        for part in parts(rows):
+            count(len(part))
+            flat = flatten(part, types, paths, omissible["optional"] + omissible["awaited"])
+            require_intact(flat.declared(), types)
+            yield from bodies(flat.nested(), types, is_nested=bool(paths))
 
-    def _send_rows(self, route: str, table: pa.Table, per_request: int, label: str) -> list[Json]:
-        receipts = []
-        for start, piece in pieces(table, per_request, label):
+    def _send_rows(
+        self, route: str, unsent: Iterator[Body], label: str, *, in_order: bool = True
+    ) -> list[Json]:
+        def send(start: int, body: Body) -> Json:
             with _rows_from(start):
-                receipts.append(self._cluster.write(route, piece))
+                return self._cluster.write(route, body.content, body.media_type)
+
+        count = 0
+        receipts = []
+        calls: deque[Future[Json]] = deque()
+        with (
+            ThreadPoolExecutor(_PIECES_IN_FLIGHT) as threads,
+            tqdm(desc=label, unit=" rows", disable=None, leave=False) as bar,
+        ):
+            for body in unsent:
+                if in_order:
+                    receipts.append(send(count, body))  # Here, so that an interrupt reaches it.
+                else:
+                    calls.append(threads.submit(send, count, body))
+                if len(calls) == _PIECES_IN_FLIGHT:
+                    receipts.append(calls.popleft().result())
+                count += body.rows
+                bar.update(body.rows)
+            receipts += [call.result() for call in calls]
         if ignored := {name for receipt in receipts for name in receipt.get("undeclared_fields", ())}:
             warnings.warn(f"columns that are not declared were ignored: {sorted(ignored)}", stacklevel=3)
         if hiding := [receipt for receipt in receipts if "hidden_rows" in receipt]:

@@ -401,3 +401,4 @@ components:
         application/json: {schema: {type: array, items: {type: object}}}
         application/x-ndjson: {}
         application/vnd.furrow.rows: {}
+        application/vnd.apache.arrow.stream: {}

@@ -27,8 +27,8 @@ enum TableFormat {
       for (TableFormat format : values()) {
         if (format.hasLogIn(folder)) {
           throw FurrowException.badInput(
-              ("%s is %s table, whose files also hold deleted and replaced rows. Write it with"
-                      + " Furrow's Spark writer, or export its current rows to another folder")
+              ("%s is %s table, whose files also hold deleted and replaced rows. Give it to Furrow's Python client"
+                      + " or Spark writer, or export its current rows to another folder")
                   .formatted(folder, format.title));
         }
       }

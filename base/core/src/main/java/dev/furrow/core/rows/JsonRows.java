@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -133,6 +134,51 @@ public final class JsonRows {
     return rows.build();
   }
 
+  /** Reads columns as objects with those members are read. */
+  public RowBatch readAll(ColumnValues columns, Consumer<BitSet> check) {
+    RowCodec.checkSize(columns.size(), reader.schema().fields().size());
+    List<String> names = columns.names();
+    if (objects.length > 0 || Set.copyOf(names).size() < names.size()) {
+      throw FurrowException.badInput(
+          objects.length > 0
+              ? "a table with nested fields takes no columns; send JSON"
+              : "a column " + GIVEN_TWICE);
+    }
+    int[] indexes = names.stream().mapToInt(matcher::matchName).toArray();
+    int[] declared =
+        IntStream.range(0, indexes.length).filter(column -> indexes[column] >= 0).toArray();
+    namedByRow.clear();
+    undeclaredInRow.clear();
+    for (int column = 0; column < indexes.length; column++) {
+      if (indexes[column] >= 0) {
+        noteNamed(indexes[column]);
+      } else {
+        noteUndeclared(names.get(column));
+      }
+    }
+    RowBatch.Builder rows = RowBatch.builder(reader.schema());
+    try {
+      for (int row = 0; row < columns.size(); row++) {
+        reader.begin();
+        for (int column : declared) {
+          columns.put(column, row, cells[indexes[column]]);
+        }
+        rows.add(checked(finished(), check));
+      }
+    } catch (FurrowException e) {
+      throw RowChecks.inRow(rows.size(), e);
+    }
+    return rows.build();
+  }
+
+  private Row finished() {
+    Row row = reader.finish();
+    if (reader.isDeletedUpstream() && !namedByRow.isEmpty()) {
+      reader.requireRealEntity();
+    }
+    return row;
+  }
+
   private Row checked(Row row, Consumer<BitSet> check) {
     if (!reader.isDeletion()) {
       check.accept(namedByRow);
@@ -246,11 +292,7 @@ public final class JsonRows {
       } else if (index == PropertyNameMatcher.MATCH_UNKNOWN_NAME) {
         skipUndeclared(parser.currentName(), parser);
       } else if (index == PropertyNameMatcher.MATCH_END_OBJECT) {
-        Row row = reader.finish();
-        if (reader.isDeletedUpstream() && !namedByRow.isEmpty()) {
-          reader.requireRealEntity();
-        }
-        return row;
+        return finished();
       } else {
         throw FurrowException.badInput("the JSON ends early");
       }

@@ -71,6 +71,9 @@ public final class RowBodies {
     if (isBinary(request)) {
       return RowBatch.sizeOf(request.body());
     }
+    if (isArrow(request)) {
+      return ArrowBody.of(request.body()).size();
+    }
     int braces = 0;
     for (byte next : request.body()) {
       braces += next == '{' ? 1 : 0;
@@ -91,6 +94,10 @@ public final class RowBodies {
       // A batch does not say which of such a field's nulls were meant.
       omitted.replaceAll((field, none) -> lacked.get(field) ? nullsOf(batch, field) : none);
       return new Rows(batch, List.of(), named, omitted);
+    }
+    if (isArrow(request)) {
+      return Rows.of(
+          reader, omissible, (rows, check) -> rows.readAll(ArrowBody.of(request.body()), check));
     }
     Floats.requireIntact(entriesOf(request, Floats.PARAMETER).toList(), request.body(), reader);
     return Rows.of(reader, omissible, (json, check) -> json.readAll(request.body(), check));
@@ -139,6 +146,11 @@ public final class RowBodies {
         .results()
         .filter(found -> parameter.equals(found.group(1)))
         .flatMap(found -> Stream.of(found.group(2).split(",")));
+  }
+
+  private static boolean isArrow(Request request) {
+    return request.header("content-type") instanceof String type
+        && type.startsWith(ArrowBody.MEDIA_TYPE);
   }
 
   private static boolean isBinary(Request request) {

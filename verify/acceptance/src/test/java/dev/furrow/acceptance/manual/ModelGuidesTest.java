@@ -28,7 +28,7 @@ class ModelGuidesTest extends FromFirstModel {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "python")
+  @ValueSource(strings = {"python", "lake"})
   void theExampleRunsWithTheClientInstalled(String guide) throws IOException {
     assumeTrue(
         Stream.of(System.getenv("PATH").split(":"))

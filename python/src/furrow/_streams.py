@@ -1,0 +1,91 @@
+"""Takes a table's rows a part at a time, and encodes each part as the body of a call."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+import pandas as pd
+import pyarrow as pa
+
+from furrow._encoding import (
+    BYTES_PER_PIECE,
+    Table,
+    by_shortest_digits,
+    dumps,
+    read_stream,
+    records,
+    without_views,
+)
+
+_BYTES_PER_PART = 32 << 20
+_CELLS_AS_ARROW = 500_000
+_CELLS_AS_JSON = 100_000
+_FLAGS = ("_deleted", "__deleted", "__op")
+
+
+@dataclass(frozen=True)
+class Body:
+    content: bytes
+    media_type: str
+    rows: int
+
+
+def parts(rows: Table) -> Iterator[pd.DataFrame | pa.Table]:
+    """What is in memory stays whole, so that all of it is checked before any is sent."""
+    if isinstance(rows, pd.DataFrame | pa.Table):
+        yield rows
+        return
+    with read_stream(rows) as reader:
+        batches, size = [], 0
+        for batch in reader:
+            batches.append(batch)
+            size += batch.nbytes
+            if size >= _BYTES_PER_PART:
+                yield without_views(pa.Table.from_batches(batches))
+                batches, size = [], 0
+        yield without_views(pa.Table.from_batches(batches, reader.schema))
+
+
+def bodies(table: pa.Table, types: Mapping[str, str], *, is_nested: bool) -> Iterator[Body]:
+    """`types` has the declared columns. A node makes room for each of them, given or not."""
+    columns = {name: _as_sent(name, table[name], types) for name in table.column_names}
+    as_arrow = not is_nested and all(column is not None for column in columns.values())
+    if as_arrow:
+        table = pa.table(columns)
+    step = max(1, (_CELLS_AS_ARROW if as_arrow else _CELLS_AS_JSON) // max(len(types), table.num_columns))
+    for first in range(0, table.num_rows, step):
+        yield from _halved_to_fit(table.slice(first, step), as_arrow)
+
+
+def _halved_to_fit(table: pa.Table, as_arrow: bool) -> Iterator[Body]:
+    body = _arrow_body(table) if as_arrow else Body(dumps(records(table)), "application/json", table.num_rows)
+    if table.num_rows == 1 or len(body.content) <= BYTES_PER_PIECE:
+        yield body
+    else:
+        yield from _halved_to_fit(table.slice(0, table.num_rows // 2), as_arrow)
+        yield from _halved_to_fit(table.slice(table.num_rows // 2), as_arrow)
+
+
+def _arrow_body(table: pa.Table) -> Body:
+    sink = pa.BufferOutputStream()
+    batch = pa.record_batch([pa.concat_arrays(column.chunks) for column in table.columns], table.schema)
+    with pa.ipc.new_stream(sink, table.schema) as writer:
+        writer.write_batch(batch)
+    return Body(sink.getvalue().to_pybytes(), "application/vnd.apache.arrow.stream", table.num_rows)
+
+
+def _as_sent(name: str, column: pa.ChunkedArray, types: Mapping[str, str]) -> pa.ChunkedArray | None:
+    """In one of the few types that a node takes as Arrow, or None if only JSON can spell it."""
+    kind = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+    if pa.types.is_nested(kind):
+        return None
+    if name not in types and name not in _FLAGS:
+        return pa.chunked_array([pa.nulls(len(column))])  # Only its name matters.
+    if pa.types.is_timestamp(kind) or kind == pa.date32():
+        return column.cast(kind) if types.get(name) == "timestamp" else None
+    if pa.types.is_integer(kind) and kind != pa.uint64():
+        return column.cast(kind).cast(pa.int64())
+    if kind in (pa.string(), pa.large_string()):
+        return column.cast(kind).cast(pa.string()) if column.nbytes < 1 << 30 else None
+    if kind in (pa.float32(), pa.float64(), pa.bool_(), pa.null()) or pa.types.is_decimal128(kind):
+        return by_shortest_digits(column.cast(kind))
+    return None

@@ -1,0 +1,107 @@
+"""Arrow streams as tables, and Arrow as the body of a write."""
+
+import random
+import uuid
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+from pathlib import Path
+
+import duckdb
+import httpx
+import polars as pl
+import pyarrow as pa
+import pytest
+from conftest import Node
+from deltalake import DeltaTable, write_deltalake
+
+import furrow
+
+AT = datetime(2026, 7, 1, 10, tzinfo=UTC)
+RANGE = (AT - timedelta(hours=1), AT + timedelta(hours=1))
+ROWS = pa.table(
+    {
+        "borrower": [1, 2],
+        "at": [AT, AT],
+        "type": ["gebühr", None],
+        "amount": [Decimal("-92233720368547758.08"), Decimal("0.10")],
+        "late": [None, True],
+    }
+)
+
+
+def from_delta(folder: Path) -> object:
+    write_deltalake(folder, ROWS)
+    return DeltaTable(folder).to_pyarrow_dataset().scanner().to_reader()
+
+
+STREAMS: dict[str, Callable[[Path], object]] = {
+    "polars": lambda _: pl.DataFrame(ROWS),
+    "categories": lambda _: pl.DataFrame(ROWS).cast({"type": pl.Categorical}),
+    "duckdb": lambda _: duckdb.from_arrow(ROWS),
+    "delta": from_delta,
+}
+
+
+@pytest.fixture
+def view(client: furrow.Client) -> str:
+    name = f"fees_{uuid.uuid4().hex}"
+    features = {"type": "string", "amount": "decimal(2)", "late": "boolean"}
+    columns = {"entity": "borrower", "time": "at", "features": features}
+    client.apply({"views": [{"name": name, "version": 1, "team": "risk"} | columns]})
+    return f"{name}@v1"
+
+
+@pytest.mark.parametrize("library", STREAMS)
+def test_a_stream_gives_its_values(client: furrow.Client, view: str, library: str, tmp_path: Path) -> None:
+    client.load(view, STREAMS[library](tmp_path), *RANGE)
+
+    refs = [f"{view}:{name}" for name in ("type", "amount", "late")]
+    read = [[value.value for value in client.read(key, refs).values()] for key in (1, 2)]
+    assert read == [["gebühr", Decimal("-92233720368547758.08"), None], [None, 0.1, True]]
+
+
+def test_a_long_stream_is_sent_as_it_comes_and_publishes_nothing_if_it_fails(
+    client: furrow.Client, view: str
+) -> None:
+    held = []
+
+    def batches() -> Iterator[pa.RecordBatch]:
+        for key in range(200):
+            held.append(pa.total_allocated_bytes())
+            yield from ROWS.append_column("note", pa.array([f"{key:01000000}"] * 2)).to_batches()
+        raise OSError("the warehouse hung up")
+
+    schema = ROWS.schema.append(pa.field("note", pa.string()))
+    with pytest.raises(Exception, match="the warehouse hung up"):
+        client.load(view, pa.RecordBatchReader.from_batches(schema, batches()), *RANGE)
+
+    assert max(held) - held[0] < 150 << 20
+    assert client.read(2, [f"{view}:late"])[f"{view}:late"].value is None
+
+
+def test_a_damaged_body_is_refused_or_read_and_is_never_a_fault(
+    client: furrow.Client, node: Node, view: str
+) -> None:
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, ROWS.schema) as writer:
+        writer.write_table(ROWS)
+    whole = sink.getvalue().to_pybytes()
+    load = client.post("/v1/loads", {"target": view, "kind": "patch"})["id"]
+    headers = {"Authorization": f"Bearer {node.token}", "Content-Type": "application/vnd.apache.arrow.stream"}
+    chance = random.Random(1)
+
+    def damaged() -> bytes:
+        body = bytearray(whole)
+        for _ in range(chance.randint(2, 8)):
+            body[chance.randrange(len(body))] = chance.choice([0, 1, 0x7F, 0x80, 0xFF, chance.randrange(256)])
+        return bytes(body)
+
+    with httpx.Client(base_url=node.url, headers=headers) as http:
+
+        def status(body: bytes) -> int:
+            return http.post(f"/v1/loads/{load}/rows", content=body).status_code
+
+        assert status(whole) == 200
+        assert {status(whole[:length]) for length in range(0, len(whole) - 8, 7)} == {400}
+        assert {status(damaged()) for _ in range(1000)} <= {200, 400, 413}
