@@ -105,3 +105,19 @@ def test_a_damaged_body_is_refused_or_read_and_is_never_a_fault(
         assert status(whole) == 200
         assert {status(whole[:length]) for length in range(0, len(whole) - 8, 7)} == {400}
         assert {status(damaged()) for _ in range(1000)} <= {200, 400, 413}
+
+
+def test_many_keys_are_read_at_both_times(client: furrow.Client, view: str) -> None:
+    amounts = {"paid": f"{view}:amount", "before": f"{view}:amount ago 1h"}
+    earlier = (RANGE[0] - timedelta(days=1), RANGE[1])
+    first = client.load(view, ROWS.set_column(3, "amount", pa.array([5, 7])), *earlier).accepted_at
+    client.patch(view, ROWS.slice(1).set_column(3, "amount", pa.array([8])))
+
+    def read(**times: datetime | None) -> list[list[object]]:
+        table = client.read_many([2, 9, 1], amounts, **times).table
+        return [table[name].to_pylist() for name in ("paid", "before", "_unknown_entity")]
+
+    unknown = [False, True, False]
+    assert read() == [[8, None, 5], [8, None, 5], unknown]
+    assert read(event_time=AT) == [[8, None, 5], [None] * 3, unknown]
+    assert read(event_time=AT + timedelta(hours=1), as_of=first) == [[7, None, 5], [7, None, 5], unknown]

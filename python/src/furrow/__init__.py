@@ -2,7 +2,7 @@
 
 from furrow.client import Client
 from furrow.errors import FurrowError
-from furrow.results import Erasure, Gap, GateRun, LoadReport, Move, Score, ScoreSet, TrainingSet, Value
+from furrow.results import Erasure, Gap, GateRun, LoadReport, Move, Readings, Score, ScoreSet, TrainingSet, Value
 
 __all__ = [
     "Client",
@@ -12,6 +12,7 @@ __all__ = [
     "GateRun",
     "LoadReport",
     "Move",
+    "Readings",
     "Score",
     "ScoreSet",
     "TrainingSet",

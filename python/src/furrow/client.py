@@ -34,6 +34,7 @@ from furrow.results import (
     Json,
     LoadReport,
     Move,
+    Readings,
     Score,
     ScoreSet,
     TrainingSet,
@@ -261,34 +262,55 @@ class Client:
         if definitions is not None:
             order["definitions"] = _definition_files(definitions)
         outline = self.post(path("training-sets"), order)
-        order["snapshot"] = outline["snapshot"]
-        table = to_arrow(labels)
-        names = [column["name"] for column in outline["columns"]]
-        marks = {"_simulated", "_stale", "_degraded", "_gone", "_unknown_entity"}
-        if clashes := {*names, *marks} & set(table.column_names):
-            raise ValueError(f"the labels already have the columns {sorted(clashes)}")
-        keys = _label_columns(table, outline["entity_column"], outline["inputs"])
-
-        def evaluate(piece: list[Json]) -> pa.Table:
-            stream = self._cluster.send(
-                "POST", path("training-sets", "rows"), order | {"labels": piece}, wait=_LONG_WAIT
-            )
-            return pa.ipc.open_stream(stream.content).read_all()
-
-        parts = []
-        size = min(outline["max_rows"], _CELLS_PER_REQUEST // keys.num_columns)
-        for start, piece in pieces(keys, size, "Training set"):
-            with _rows_from(start):
-                parts.append(evaluate(piece))
-        added = with_categories(pa.concat_tables(parts or [evaluate([])]), features or {})
-        whole = pa.Table.from_arrays(table.columns + added.columns, table.column_names + added.column_names)
-        if outline.get("marks_unknown") and (unknown := pc.sum(added["_unknown_entity"]).as_py()):
+        whole = self._with_features(to_arrow(labels), order, outline, features or {}, "Training set")
+        if outline.get("marks_unknown") and (unknown := pc.sum(whole["_unknown_entity"]).as_py()):
             warnings.warn(
                 f"no table has the key of {unknown} of the labels, whose features rest on no data; see the"
                 " column _unknown_entity, and check for leading zeros, spaces and case",
                 stacklevel=2,
             )
+        names = [column["name"] for column in outline["columns"]]
         return TrainingSet(whole, names, datetime.fromisoformat(outline["snapshot"]))
+
+    def read_many(
+        self,
+        keys: Table | Sequence[int | str],
+        features: Features,
+        *,
+        event_time: Time | None = None,
+        as_of: Time | None = None,
+    ) -> Readings:
+        """Reads many entities at one event time, as known at one acceptance time; both default to now.
+
+        `keys` is a list, or a table with a column for each entity type and input.
+        The values are in the form that a model gets, as a training set's are.
+        """
+        named = [f"{name}={spelled(one)}" for name, one in by_name(features).items()]
+        order: Json = {"features": named, "snapshot": as_of, "hindsight": True}
+        outline = self.post(path("training-sets"), order)
+        known = datetime.fromisoformat(outline["snapshot"])
+        at = datetime.fromisoformat(event_time) if isinstance(event_time, str) else event_time or known
+        table = pa.table({outline["entity_column"]: keys}) if isinstance(keys, Sequence) else to_arrow(keys)
+        if "event_time" in table.column_names:
+            raise ValueError("the keys have a column event_time; drop it, or build a training set")
+        timed = table.append_column("event_time", pa.repeat(at.isoformat(), table.num_rows))
+        whole = self._with_features(timed, order, outline, features, "Read")
+        return Readings(whole.drop_columns(["event_time", "_simulated"]), at, known)
+
+    def _with_features(
+        self, table: pa.Table, order: Json, outline: Json, features: Features, label: str
+    ) -> pa.Table:
+        names = [column["name"] for column in outline["columns"]]
+        marks = {"_simulated", "_stale", "_degraded", "_gone", "_unknown_entity"}
+        if clashes := {*names, *marks} & set(table.column_names):
+            raise ValueError(f"the labels already have the columns {sorted(clashes)}")
+        keys = _label_columns(table, outline["entity_column"], outline["inputs"])
+        size = min(outline["max_rows"], _CELLS_PER_REQUEST // keys.num_columns)
+        asked = ((start, {"labels": piece}) for start, piece in pieces(keys, size, label))
+        pinned = order | {"snapshot": outline["snapshot"]}
+        rows = self._rows_of(path("training-sets", "rows"), pinned, asked, {"labels": []})
+        added = with_categories(rows, features)
+        return pa.Table.from_arrays(table.columns + added.columns, table.column_names + added.column_names)
 
     def score_set(
         self,
@@ -339,21 +361,26 @@ class Client:
                 if not (cursor := page.get("next")):
                     return
 
-    def _scores(self, order: Json, bodies: Iterator[tuple[int, Json]]) -> pa.Table:
-        def score(start: int, body: Json) -> pa.Table:
+    def _scores(self, order: Json, asks: Iterator[tuple[int, Json]]) -> pa.Table:
+        return self._rows_of(path("score-sets", "rows"), order, asks, {"keys": []})
+
+    def _rows_of(self, route: str, order: Json, asks: Iterator[tuple[int, Json]], nothing: Json) -> pa.Table:
+        """Asks for a few pieces at a time. Without any, asking for `nothing` gives the columns."""
+
+        def ask(start: int, body: Json) -> pa.Table:
             with _rows_from(start):
-                stream = self._cluster.send("POST", path("score-sets", "rows"), order | body, wait=_LONG_WAIT)
+                stream = self._cluster.send("POST", route, order | body, wait=_LONG_WAIT)
             return pa.ipc.open_stream(stream.content).read_all()
 
-        parts = []
+        answers = []
         asked: deque[Future[pa.Table]] = deque()
         with ThreadPoolExecutor(_PIECES_IN_FLIGHT) as threads:
-            for start, body in bodies:
-                asked.append(threads.submit(score, start, body))
+            for start, body in asks:
+                asked.append(threads.submit(ask, start, body))
                 if len(asked) == _PIECES_IN_FLIGHT:
-                    parts.append(asked.popleft().result())
-            parts += [answer.result() for answer in asked]
-        return pa.concat_tables(parts or [score(0, {"keys": []})])
+                    answers.append(asked.popleft().result())
+            answers += [answer.result() for answer in asked]
+        return pa.concat_tables(answers or [ask(0, nothing)])
 
     def register(
         self,

@@ -130,6 +130,14 @@ class TrainingSet(_Rows):
 
 
 @dataclass(frozen=True)
+class Readings(_Rows):
+    """The keys, in order, with each feature, `_stale`, `_degraded`, `_gone` and `_unknown_entity`."""
+
+    event_time: datetime
+    as_of: datetime
+
+
+@dataclass(frozen=True)
 class ScoreSet(_Rows):
     """The keys, in order, with `score`, `_stale`, `_degraded`, `_unknown_entity` and `_refusal`."""
 

@@ -169,6 +169,7 @@ paths:
                   items: {$ref: '#/components/schemas/FeatureRef'}
                   description: In place of model and version.
                 definitions: {$ref: '#/components/schemas/DefinitionFiles', description: Views to try as if they were applied.}
+                hindsight: {type: boolean, description: 'Each row is read as known at the snapshot, and not as served at its own time.'}
                 snapshot: {$ref: '#/components/schemas/Time', description: Rebuilds an earlier set.}
       responses:
         '200':
@@ -215,6 +216,7 @@ paths:
                   items: {$ref: '#/components/schemas/FeatureRef'}
                   description: In place of model and version.
                 definitions: {$ref: '#/components/schemas/DefinitionFiles', description: Views to try as if they were applied.}
+                hindsight: {type: boolean, description: 'Each row is read as known at the snapshot, and not as served at its own time.'}
                 snapshot: {$ref: '#/components/schemas/Time'}
                 labels:
                   type: array

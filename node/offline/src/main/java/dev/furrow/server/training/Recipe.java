@@ -1,4 +1,5 @@
 package dev.furrow.server.training;
+import com.fasterxml.jackson.annotation.JsonInclude;
 
 import static dev.furrow.core.TrainingColumns.DEGRADED;
 import static dev.furrow.core.TrainingColumns.GONE;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param model whose manifest the columns are, if they are one
  * @param snapshot nothing accepted or published after it counts
  * @param draft views that are not applied
+ * @param hindsight whether each row is a read as of the snapshot, and not what serving saw
  */
 public record Recipe(
     List<ModelSpec.Input> columns,
@@ -32,11 +34,11 @@ public record Recipe(
     @Nullable String model,
     int version,
     @Micros long snapshot,
-    DraftViews draft) {
+    DraftViews draft, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hindsight) {
 
   public static Recipe ofModel(Catalog catalog, String model, int version, long snapshot) {
     ModelSpec spec = catalog.model(model).version(version).spec();
-    return new Recipe(spec.features(), spec.subject(), model, version, snapshot, DraftViews.NONE);
+    return new Recipe(spec.features(), spec.subject(), model, version, snapshot, DraftViews.NONE, false);
   }
 
   /** Each feature is written {@code REF} or {@code NAME=REF}. */
@@ -49,11 +51,20 @@ public record Recipe(
         throw FurrowException.badInput("two columns would be named " + column.label());
       }
     }
-    return new Recipe(columns, null, null, 0, snapshot, DraftViews.NONE);
+    return new Recipe(columns, null, null, 0, snapshot, DraftViews.NONE, false);
   }
 
   Recipe trying(DraftViews views) {
-    return new Recipe(columns, subject, model, version, snapshot, views);
+    return new Recipe(columns, subject, model, version, snapshot, views, hindsight);
+  }
+
+  Recipe withHindsight() {
+    return new Recipe(columns, subject, model, version, snapshot, draft, true);
+  }
+
+  /** The acceptance time at which a row of an event time is read. */
+  long knownAt(long time) {
+    return hindsight ? snapshot : time;
   }
 
   public List<FeatureRef> refs() {

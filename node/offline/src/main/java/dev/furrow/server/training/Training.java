@@ -139,14 +139,14 @@ public final class Training {
     cluster.requireKnown(recipe.snapshot());
 
     for (int row = 0; row < labels.size(); row++) {
-      if (labels.eventTime(row) > recipe.snapshot()) {
+      if (recipe.knownAt(labels.eventTime(row)) > recipe.snapshot()) {
         throw refusalOf(
             labels,
             row,
             ErrorCode.BAD_INPUT,
             "is after the snapshot, " + Times.format(recipe.snapshot()));
       }
-      cluster.requireKnown(labels.eventTime(row));
+      cluster.requireKnown(recipe.knownAt(labels.eventTime(row)));
     }
     byte[] head =
         new Bytes.Writer()
@@ -156,15 +156,20 @@ public final class Training {
             .toArray();
     Plan plan = plan(recipe);
     List<Others> found =
-        plan.hasParts()
-            ? gatherer.forTraining(
-                plan,
-                Labels.asks(plan, labels),
-                recipe.snapshot(),
-                recipe.draft(),
-                Ticket.current())
-            : List.of();
+        plan.hasParts() ? gather(recipe, plan, labels) : List.of();
     return Rerouting.call(timeline, map -> askAll(map, recipe, plan, head, labels, found));
+  }
+
+  private List<Others> gather(Recipe recipe, Plan plan, RowBatch labels) {
+    List<Gatherer.Ask> asks = Labels.asks(plan, labels);
+    if (!recipe.hindsight()) {
+      return gatherer.forTraining(plan, asks, recipe.snapshot(), recipe.draft(), Ticket.current());
+    }
+    return gatherer.forScoreSet(
+        plan,
+        asks.stream().map(ask -> new Gatherer.Ask(ask.entity(), ask.entities(), ask.eventTime(), recipe.snapshot())).toList(),
+        recipe.snapshot(),
+        Ticket.current());
   }
 
   private TrainingRows askAll(
@@ -237,7 +242,7 @@ public final class Training {
     }
 
     void evaluate(int row) {
-      if (!store.archived().isEmpty()) {
+      if (!store.archived().isEmpty() && !recipe.hindsight()) {
         lookAheadOf(row);
       }
       try {
@@ -253,15 +258,12 @@ public final class Training {
       EntityKey entity = labels.entity(row);
       long time = labels.eventTime(row);
       Others others = features.plan().hasParts() ? Others.readFrom(gathered) : Others.NONE;
+      Inputs inputs = new Inputs(labels, row, others.values());
+      long snapshot = recipe.snapshot();
       Values values =
-          evaluator.train(
-              features.plan(),
-              catalog,
-              store,
-              entity,
-              time,
-              recipe.snapshot(),
-              new Inputs(labels, row, others.values()));
+          recipe.hindsight()
+              ? evaluator.read(features.plan(), catalog, store, entity, time, snapshot, inputs)
+              : evaluator.train(features.plan(), catalog, store, entity, time, snapshot, inputs);
       int unavailable = values.firstNotAvailable();
       if (unavailable >= 0) {
         FeatureRef ref = recipe.refs().get(unavailable);
@@ -272,13 +274,12 @@ public final class Training {
           findUnknown
               && !evaluator.knows(features.plan(), catalog, store, entity, recipe.snapshot());
       Feeds.Lag lag =
-          features
-              .feeds()
-              .ofTrainingRow(evaluator, catalog, store, entity, time, recipe.snapshot())
-              .worse(others.lag());
+          recipe.hindsight()
+          ? features.feeds().replayedLag(catalog, store, entity, snapshot).worse(others.lag()).less(Math.max(0, snapshot - time))
+          : features.feeds().ofTrainingRow(evaluator, catalog, store, entity, time, snapshot).worse(others.lag());
       boolean stale =
           lag.micros() > 0
-              && Staleness.isTooStale(lag.micros(), recipe.toleratedLag(catalog, time));
+              && Staleness.isTooStale(lag.micros(), recipe.toleratedLag(catalog, recipe.knownAt(time)));
       rows.set(row, values, stale, values.isDegraded() || lag.late() > 0, unknown);
     }
   }
