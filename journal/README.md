@@ -67,7 +67,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [client-hedging](client-hedging.md) | Hedging in the Java client |
 | | [retry-budget](retry-budget.md) | One budget for retries, and cheap refusals |
 | | [sick-nodes](sick-nodes.md) | Leaving a sick node |
-| | [reading-files](reading-files.md) | Which library reads users' files |
+| | [reading-files](reading-files.md), [lake](lake.md) | Which library reads users' files |
 | | [console-and-api](console-and-api.md) | The console, and an API description that stays true |
 | | [console-freshness](console-freshness.md) | Nothing stale looks current in the console |
 | | [nested-fields-and-protobuf](nested-fields-and-protobuf.md) | Nested fields and Protobuf |

@@ -121,3 +121,17 @@ def test_many_keys_are_read_at_both_times(client: furrow.Client, view: str) -> N
     assert read() == [[8, None, 5], [8, None, 5], unknown]
     assert read(event_time=AT) == [[8, None, 5], [None] * 3, unknown]
     assert read(event_time=AT + timedelta(hours=1), as_of=first) == [[7, None, 5], [7, None, 5], unknown]
+
+
+def test_an_export_has_the_rows_that_were_loaded(client: furrow.Client, view: str, tmp_path: Path) -> None:
+    client.load(view, ROWS, *RANGE)
+
+    assert client.export(view, tmp_path / "out")["rows"] == 2
+
+    rows = duckdb.sql(f"SELECT borrower, type, amount, late FROM '{tmp_path}/out/*.parquet' ORDER BY 1")
+    assert rows.fetchall() == [
+        ("1", "gebühr", ROWS["amount"][0].as_py(), None),
+        ("2", None, Decimal("0.1"), True),
+    ]
+    with pytest.raises(FileExistsError):
+        client.export(view, tmp_path / "out")

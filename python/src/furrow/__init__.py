@@ -2,7 +2,18 @@
 
 from furrow.client import Client
 from furrow.errors import FurrowError
-from furrow.results import Erasure, Gap, GateRun, LoadReport, Move, Readings, Score, ScoreSet, TrainingSet, Value
+from furrow.results import (
+    Erasure,
+    Gap,
+    GateRun,
+    LoadReport,
+    Move,
+    Readings,
+    Score,
+    ScoreSet,
+    TrainingSet,
+    Value,
+)
 
 __all__ = [
     "Client",

@@ -44,7 +44,7 @@ _LONG_JOBS = re.compile("/v1/(nightly|backups|.*/scrub)")
 _WRITES_ROWS = re.compile("/v1/(sources|views|loads)/[^/]+/(events|rows)|/push|/write-to-online-store")
 # The posts that the registry has no part in. Some must work while it is away.
 _BESIDE_THE_REGISTRY = re.compile(
-    "/v1/(read|history|training-sets|nightly|backups|simulation/.*)"
+    "/v1/(read|history|training-sets|exports|nightly|backups|simulation/.*)"
     "|/v1/.*/(score|search|keys|rows|heartbeat|scrub|read|renew)"
     "|/v2/.*|/get-online-features"
 )

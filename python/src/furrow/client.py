@@ -20,6 +20,7 @@ from tqdm.auto import tqdm
 
 from furrow._encoding import Table, dumps, pieces, records, require_columns, to_arrow, without_nan
 from furrow._export import export
+from furrow._folders import write_export
 from furrow._footer import require_no_header, require_no_totals
 from furrow._http import Connection, path
 from furrow._intact import intact_key, intact_keys, require_intact, short_floats
@@ -311,6 +312,36 @@ class Client:
         rows = self._rows_of(path("training-sets", "rows"), pinned, asked, {"labels": []})
         added = with_categories(rows, features)
         return pa.Table.from_arrays(table.columns + added.columns, table.column_names + added.column_names)
+
+    def export(
+        self,
+        target: str,
+        out: os.PathLike[str] | str,
+        *,
+        as_of: Time | None = None,
+        start: Time | None = None,
+        end: Time | None = None,
+        versions: bool = False,
+    ) -> Json:
+        """Writes the rows of a source, a stored view or "decisions" that stood at `as_of`, as Parquet.
+
+        `out` is a new folder, or one at s3://. Returns the summary that its file `_SUCCESS` has.
+        """
+        order: Json = {"target": target, "as_of": as_of, "from": start, "to": end, "versions": versions}
+        outline = self.post(path("exports"), order)
+        order["as_of"] = outline["as_of"]
+
+        def pages(first: str) -> Iterator[pa.Table]:
+            cursor: str | None = first
+            while cursor:
+                body = order | {"fields": outline["fields"], "cursor": cursor}
+                page = self._cluster.send("POST", path("exports", "rows"), body, wait=_LONG_WAIT)
+                yield pa.ipc.open_stream(page.content).read_all()
+                cursor = page.headers.get("Furrow-Next")
+
+        asked = {name: value for name, value in order.items() if value is not None}
+        lacks = {name: outline[name] for name in ("gaps", "uncovered", "withheld")}
+        return write_export(out, outline["cursors"], pages, asked | lacks)
 
     def score_set(
         self,

@@ -76,7 +76,7 @@ paths:
                         time: {$ref: '#/components/schemas/Time'}
                         caller: {type: string}
                         team: {type: string}
-                        way: {enum: [read, score, history, explanation, decision, training_set, distribution, load_report, reject]}
+                        way: {enum: [read, score, history, explanation, decision, training_set, distribution, load_report, reject, export]}
                         targets: {type: array, items: {type: string}}
                         as_of: {$ref: '#/components/schemas/Time'}
   /v1/decisions/{id}:

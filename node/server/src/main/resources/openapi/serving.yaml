@@ -227,6 +227,44 @@ paths:
         '200':
           description: An Arrow stream with one row for each label, in order.
           content: {application/vnd.apache.arrow.stream: {}}
+  /v1/exports:
+    post:
+      operationId: beginExport
+      tags: [Serving]
+      summary: Pin an instant for an export of a table's rows
+      security: [{token: [reader]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Export'}}}
+      responses:
+        '200':
+          description: Its columns, what its range lacks, and a cursor for each shard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [as_of, fields, columns, gaps, uncovered, withheld, cursors]
+                properties:
+                  as_of: {$ref: '#/components/schemas/Time'}
+                  fields: {type: integer, description: How many of the columns are the table's own.}
+                  columns: {type: array, items: {$ref: '#/components/schemas/Field'}}
+                  gaps: {type: array, items: {$ref: '#/components/schemas/Gap'}}
+                  uncovered: {type: array, items: {$ref: '#/components/schemas/Range'}}
+                  withheld: {type: array, items: {type: string}, description: The models whose decisions are left out.}
+                  cursors: {type: array, items: {type: string}}
+  /v1/exports/rows:
+    post:
+      operationId: exportRows
+      tags: [Serving]
+      summary: Give the page of an export that starts at a cursor
+      security: [{token: [reader]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Export'}}}
+      responses:
+        '200':
+          description: An Arrow stream. Unless the page is its cursor's last, the header Furrow-Next has the next cursor.
+          content: {application/vnd.apache.arrow.stream: {}}
   /v1/score-sets:
     post:
       operationId: beginScoreSet
@@ -290,6 +328,17 @@ paths:
           content: {application/vnd.apache.arrow.stream: {}}
 components:
   schemas:
+    Export:
+      type: object
+      required: [target]
+      properties:
+        target: {type: string, description: 'A source, a stored view such as bureau@v1, or decisions.'}
+        as_of: {$ref: '#/components/schemas/Time', description: A page needs it.}
+        from: {$ref: '#/components/schemas/Time'}
+        to: {$ref: '#/components/schemas/Time'}
+        versions: {type: boolean}
+        fields: {type: integer, description: 'For a page: the number that the export began with.'}
+        cursor: {type: string, description: For a page.}
     ScoreSet:
       type: object
       description: Later calls repeat the first, with the version and times that it answered.

@@ -64,6 +64,7 @@ public final class Main {
           HistoryCommand.class,
           TrainingSetCommand.class,
           ScoreSetCommand.class,
+          ExportCommand.class,
           ModelCommand.class,
           GateCommand.class,
           MonitorsCommand.class,

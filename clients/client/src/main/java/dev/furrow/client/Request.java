@@ -37,7 +37,7 @@ public record Request(
   /** The posts that the registry has no part in. Some must work while it is away. */
   private static final Pattern BESIDE_THE_REGISTRY =
       Pattern.compile(
-          "/v1/(read|history|training-sets|nightly|backups|simulation/.*)|/v2/.*|/get-online-features"
+          "/v1/(read|history|training-sets|exports|nightly|backups|simulation/.*)|/v2/.*|/get-online-features"
               + "|/v1/.*/(score|search|keys|rows|heartbeat|scrub|read|renew)");
 
   private static final Pattern LONG_JOBS = Pattern.compile("/v1/(nightly|backups|.*/scrub)");

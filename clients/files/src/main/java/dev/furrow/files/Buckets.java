@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -61,6 +62,37 @@ public final class Buckets implements AutoCloseable {
             Files.deleteIfExists(draft);
           }
         });
+  }
+
+  /** Makes sure that a folder can take files, and has none. */
+  public void requireEmpty(Place folder) {
+    if (!calling(folder, () -> isEmpty(folder))) {
+      throw FurrowException.badInput(folder + " is not empty; name a new folder");
+    }
+  }
+
+  private boolean isEmpty(Place folder) throws IOException {
+    if (folder.isInBucket()) {
+      String prefix = folder.key().isEmpty() ? "" : folder.key() + "/";
+      return client()
+          .listObjectsV2(list -> list.bucket(folder.bucket()).prefix(prefix).maxKeys(2))
+          .contents()
+          .stream()
+          .allMatch(object -> object.key().equals(prefix));
+    }
+    try (Stream<Path> entries = Files.list(Files.createDirectories(Path.of(folder.text())))) {
+      return entries.findAny().isEmpty();
+    }
+  }
+
+  public void delete(Place file) {
+    var _ =
+        calling(
+            file,
+            () ->
+                file.isInBucket()
+                    ? client().deleteObject(delete -> delete.bucket(file.bucket()).key(file.key()))
+                    : Files.deleteIfExists(Path.of(file.text())));
   }
 
   /** A message with the objects' names in place of their copies'. */

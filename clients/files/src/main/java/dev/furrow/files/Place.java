@@ -22,6 +22,11 @@ public record Place(String text) {
     return text.startsWith(S3);
   }
 
+  /** A file in this folder. */
+  public Place resolve(String name) {
+    return new Place(text + (text.endsWith("/") ? "" : "/") + name);
+  }
+
   String bucket() {
     return part(2);
   }

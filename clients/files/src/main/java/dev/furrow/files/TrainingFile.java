@@ -50,6 +50,11 @@ public final class TrainingFile implements AutoCloseable {
             hasReasons ? Stream.of(reasons) : Stream.empty()));
   }
 
+  /** A file of just these columns. */
+  public static TrainingFile of(Path target, List<Field> columns) {
+    return new TrainingFile(null, target, columns.stream().map(TrainingFile::column));
+  }
+
   private static Duck.Column column(Field field) {
     return new Duck.Column(field.name(), TableWriter.sqlType(field.type()));
   }

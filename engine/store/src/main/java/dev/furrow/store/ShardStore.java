@@ -150,6 +150,17 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
    */
   List<EntityKey> keys(int tableId, TimeRange range, Sight sight, long leastHash, int limit);
 
+  /** The same for the entities that may have any version of a row in a range, seen or not. */
+  List<EntityKey> entities(int tableId, TimeRange range, long leastHash, int limit);
+
+  /**
+   * Visits each stretch of acceptance time, up to the sight's, through which a version of an
+   * entity's row was visible. They come by event time, id and start, until the visitor returns
+   * false.
+   */
+  void lifetimes(
+      int tableId, EntityKey entity, TimeRange range, Sight sight, Predicate<Lifetime> visitor);
+
   /** The entities with this hash that may have rows in a range: nearly always none or one. */
   List<EntityKey> entitiesWithHash(int tableId, long hash, TimeRange range);
 

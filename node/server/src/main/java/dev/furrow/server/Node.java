@@ -34,6 +34,7 @@ import dev.furrow.server.audit.DisclosureRoutes;
 import dev.furrow.server.audit.Explainer;
 import dev.furrow.server.decisions.DisclosureLog;
 import dev.furrow.server.decisions.RequestLogs;
+import dev.furrow.server.exports.ExportRoutes;
 import dev.furrow.server.gates.Baselines;
 import dev.furrow.server.gates.DistributionRoutes;
 import dev.furrow.server.gates.GateRoutes;
@@ -339,7 +340,9 @@ final class Node implements AutoCloseable {
     DecisionSearch decisions = new DecisionSearch(timeline, calls, workers);
     Explainer explainer =
         new Explainer(timeline, annex, calls, workers, models, evaluators, gatherer);
-    serve(new DecisionRoutes(timeline, decisions, explainer, disclosures));
+    DecisionRoutes decisionRoutes = new DecisionRoutes(timeline, decisions, explainer, disclosures);
+    serve(decisionRoutes);
+    serve(new ExportRoutes(timeline, calls, workers, disclosures, decisionRoutes));
     serve(new DisclosureRoutes(timeline, calls, workers));
     serve(new FeastRoutes(timeline, workers, reading, scoring));
 

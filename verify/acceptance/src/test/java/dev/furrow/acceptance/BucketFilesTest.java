@@ -70,6 +70,9 @@ class BucketFilesTest {
         S3.url("sets/a.csv"));
 
     assertThat(S3.text("sets/a.csv")).contains("1,2026-01-20T00:00:00.000000Z,120,");
+    cli.text("export", "payments", "--out", S3.url("out"));
+    assertThat(S3.text("out/_SUCCESS")).contains("\"rows\":3");
+    assertThat(cli.refusal("export", "payments", "--out", S3.url("out"))).contains("is not empty");
     assertThat(cli.text("loads", "show", 1)).contains(S3.url("tx/region=south/part-0.csv"));
   }
 

@@ -295,6 +295,18 @@ class OpenApiTest {
                 begun.get("event_time")));
     set.put("encoded_keys", api.call("POST /v1/score-sets/keys", set).at("/pieces/0"));
     api.call("POST /v1/score-sets/rows", set);
+    JsonNode export = api.call("POST /v1/exports", Map.of("target", "bureau@v1"));
+    api.call(
+        "POST /v1/exports/rows",
+        Map.of(
+            "target",
+            "bureau@v1",
+            "as_of",
+            export.get("as_of"),
+            "fields",
+            export.get("fields"),
+            "cursor",
+            export.at("/cursors/0")));
     String monitor =
         "monitors: [{name: watch, model: risk, team: cards, checks: {drift: {max_psi: 1}}}]";
     api.call("POST /v1/apply", Map.of("files", List.of(Map.of("name", "m.yaml", "text", monitor))));

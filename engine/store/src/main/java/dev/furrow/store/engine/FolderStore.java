@@ -17,6 +17,7 @@ import dev.furrow.store.EarlierAttempt;
 import dev.furrow.store.Heritage;
 import dev.furrow.store.KeySearch;
 import dev.furrow.store.LanePosition;
+import dev.furrow.store.Lifetime;
 import dev.furrow.store.LoadComparison;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Note;
@@ -436,6 +437,19 @@ public final class FolderStore implements ShardStore {
   public List<EntityKey> keys(
       int tableId, TimeRange range, Sight sight, long leastHash, int limit) {
     return new LongReads(tableAt(tableId, sight), health).keys(range, sight, leastHash, limit);
+  }
+
+  @Override
+  public List<EntityKey> entities(int tableId, TimeRange range, long leastHash, int limit) {
+    return new LongReads(tables.get(tableId), health).entities(range, leastHash, limit);
+  }
+
+  @Override
+  public void lifetimes(
+      int tableId, EntityKey entity, TimeRange range, Sight sight, Predicate<Lifetime> visitor) {
+    NulledKeys nulled =
+        nulledKeys(tableId, entity, range).between(Times.BEGINNING, sight.acceptedBy());
+    new LongReads(tableAt(tableId, sight), health).lifetimes(entity, range, sight, nulled, visitor);
   }
 
   @Override

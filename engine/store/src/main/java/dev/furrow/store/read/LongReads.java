@@ -6,6 +6,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.store.Lifetime;
 import dev.furrow.store.LoadComparison;
 import dev.furrow.store.Note;
 import dev.furrow.store.NulledKeys;
@@ -71,17 +72,7 @@ public final class LongReads {
       Predicate<RowVersion> visitor) {
     try (StoreTable.Pinned pinned =
         table.pin(health, part -> part.overlaps(range.from(), range.to()))) {
-      BlockSet blocks = new BlockSet();
-      blocks.reset(table.dictionaries(), range.from(), range.to());
-      List<Run> archived = new ArrayList<>();
-      for (Part part : pinned.parts()) {
-        if (part instanceof Run run && run.isArchived()) {
-          archived.add(run);
-        } else {
-          part.find(entity, blocks);
-        }
-      }
-      table.carried().find(archived, entity, blocks);
+      BlockSet blocks = blocksOf(entity, range, pinned);
       Versions versions = versions(blocks, pinned, sight, range).of(table, entity);
       // Where an identity comes in pieces, this one goes ahead to find which version wins.
       Versions scout = versions(blocks, pinned, sight, range).of(table, entity);
@@ -102,6 +93,49 @@ public final class LongReads {
         }
       }
     }
+  }
+
+  /** See {@link ShardStore#lifetimes}. */
+  public void lifetimes(
+      EntityKey entity,
+      TimeRange range,
+      Sight sight,
+      NulledKeys nulled,
+      Predicate<Lifetime> visitor) {
+    try (StoreTable.Pinned pinned =
+        table.pin(health, part -> part.overlaps(range.from(), range.to()))) {
+      Versions versions =
+          versions(blocksOf(entity, range, pinned), pinned, sight, range).of(table, entity);
+      Lifetimes lifetimes = new Lifetimes(table.loads(sight.loads()), sight.acceptedBy());
+      for (versions.begin(); versions.nextIdentity(); ) {
+        do {
+          for (int row = versions.from(); row < versions.to(); row++) {
+            if (versions.isAccepted(row)) {
+              var _ = nulled.applyTo(versions.rows(), row);
+              lifetimes.add(versions.copy(entity, row, true), versions.rank(row));
+            }
+          }
+        } while (versions.nextPiece());
+        if (!lifetimes.finish().stream().allMatch(visitor)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private BlockSet blocksOf(EntityKey entity, TimeRange range, StoreTable.Pinned pinned) {
+    BlockSet blocks = new BlockSet();
+    blocks.reset(table.dictionaries(), range.from(), range.to());
+    List<Run> archived = new ArrayList<>();
+    for (Part part : pinned.parts()) {
+      if (part instanceof Run run && run.isArchived()) {
+        archived.add(run);
+      } else {
+        part.find(entity, blocks);
+      }
+    }
+    table.carried().find(archived, entity, blocks);
+    return blocks;
   }
 
   private static boolean visitVersions(
@@ -287,6 +321,14 @@ public final class LongReads {
       EntityWalk walk = walkFrom(leastHash, pinned.parts(), range);
       Versions versions = versions(walk.blocks(), pinned, sight, range);
       return page(walk, leastHash, limit, entity -> hasVisibleRow(versions.of(table, entity)));
+    }
+  }
+
+  /** See {@link ShardStore#entities}. */
+  public List<EntityKey> entities(TimeRange range, long leastHash, int limit) {
+    try (StoreTable.Pinned pinned =
+        table.pin(health, part -> part.overlaps(range.from(), range.to()))) {
+      return page(walkFrom(leastHash, pinned.parts(), range), leastHash, limit, _ -> true);
     }
   }
 

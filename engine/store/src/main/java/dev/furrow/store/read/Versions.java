@@ -165,7 +165,7 @@ final class Versions {
     return winner;
   }
 
-  private long rank(int row) {
+  long rank(int row) {
     return Visibility.rank(visibility.load(loadId(row)), rows(), row);
   }
 

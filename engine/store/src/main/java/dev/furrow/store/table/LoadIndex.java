@@ -200,6 +200,10 @@ public final class LoadIndex {
     return acceptedBy >= lastChange ? ownersNow : ownersEver;
   }
 
+  public List<LoadState> all() {
+    return source;
+  }
+
   /** Those that were published or reverted after a time. */
   public LoadState[] changedAfter(long time) {
     return source.stream().filter(load -> load.lastChange() > time).toArray(LoadState[]::new);

@@ -106,6 +106,16 @@ public final class DecisionRoutes implements RouteGroup {
     }
   }
 
+  /** Those that a caller may see, as it may see them. It waits until the disclosures are logged. */
+  public List<Decision> disclose(Actor recipient, List<Decision> decisions) {
+    return shown(recipient, decisions, discloseInputs(recipient, decisions));
+  }
+
+  private List<Decision> shown(Actor recipient, List<Decision> decisions, Set<String> withheld) {
+    return discloseReasons(
+        recipient, decisions.stream().filter(one -> !withheld.contains(one.model())).toList());
+  }
+
   private Found search(Request request) {
     Search search = request.json(Search.class);
     int limit = LogSearch.limit(search.limit());
@@ -135,9 +145,8 @@ public final class DecisionRoutes implements RouteGroup {
       EntityTypes.requireOne(types);
     }
     Set<String> withheld = discloseInputs(request.actor(), page.entries());
-    List<Decision> shown =
-        page.entries().stream().filter(decision -> !withheld.contains(decision.model())).toList();
-    return new Found(discloseReasons(request.actor(), shown), page.next(), entityColumn, withheld);
+    return new Found(
+        shown(request.actor(), page.entries(), withheld), page.next(), entityColumn, withheld);
   }
 
   /**

@@ -1,11 +1,11 @@
 package dev.furrow.server.training;
-import com.fasterxml.jackson.annotation.JsonInclude;
 
 import static dev.furrow.core.TrainingColumns.DEGRADED;
 import static dev.furrow.core.TrainingColumns.GONE;
 import static dev.furrow.core.TrainingColumns.SIMULATED;
 import static dev.furrow.core.TrainingColumns.STALE;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.Staleness;
@@ -34,11 +34,13 @@ public record Recipe(
     @Nullable String model,
     int version,
     @Micros long snapshot,
-    DraftViews draft, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hindsight) {
+    DraftViews draft,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hindsight) {
 
   public static Recipe ofModel(Catalog catalog, String model, int version, long snapshot) {
     ModelSpec spec = catalog.model(model).version(version).spec();
-    return new Recipe(spec.features(), spec.subject(), model, version, snapshot, DraftViews.NONE, false);
+    return new Recipe(
+        spec.features(), spec.subject(), model, version, snapshot, DraftViews.NONE, false);
   }
 
   /** Each feature is written {@code REF} or {@code NAME=REF}. */

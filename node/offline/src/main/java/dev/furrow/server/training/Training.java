@@ -155,8 +155,7 @@ public final class Training {
             .sized(Json.bytes(recipe))
             .toArray();
     Plan plan = plan(recipe);
-    List<Others> found =
-        plan.hasParts() ? gather(recipe, plan, labels) : List.of();
+    List<Others> found = plan.hasParts() ? gather(recipe, plan, labels) : List.of();
     return Rerouting.call(timeline, map -> askAll(map, recipe, plan, head, labels, found));
   }
 
@@ -167,7 +166,12 @@ public final class Training {
     }
     return gatherer.forScoreSet(
         plan,
-        asks.stream().map(ask -> new Gatherer.Ask(ask.entity(), ask.entities(), ask.eventTime(), recipe.snapshot())).toList(),
+        asks.stream()
+            .map(
+                ask ->
+                    new Gatherer.Ask(
+                        ask.entity(), ask.entities(), ask.eventTime(), recipe.snapshot()))
+            .toList(),
         recipe.snapshot(),
         Ticket.current());
   }
@@ -275,11 +279,19 @@ public final class Training {
               && !evaluator.knows(features.plan(), catalog, store, entity, recipe.snapshot());
       Feeds.Lag lag =
           recipe.hindsight()
-          ? features.feeds().replayedLag(catalog, store, entity, snapshot).worse(others.lag()).less(Math.max(0, snapshot - time))
-          : features.feeds().ofTrainingRow(evaluator, catalog, store, entity, time, snapshot).worse(others.lag());
+              ? features
+                  .feeds()
+                  .replayedLag(catalog, store, entity, snapshot)
+                  .worse(others.lag())
+                  .less(Math.max(0, snapshot - time))
+              : features
+                  .feeds()
+                  .ofTrainingRow(evaluator, catalog, store, entity, time, snapshot)
+                  .worse(others.lag());
       boolean stale =
           lag.micros() > 0
-              && Staleness.isTooStale(lag.micros(), recipe.toleratedLag(catalog, recipe.knownAt(time)));
+              && Staleness.isTooStale(
+                  lag.micros(), recipe.toleratedLag(catalog, recipe.knownAt(time)));
       rows.set(row, values, stale, values.isDegraded() || lag.late() > 0, unknown);
     }
   }

@@ -61,7 +61,9 @@ public final class TrainingRoutes implements RouteGroup {
       @Nullable Integer version,
       @Nullable List<String> features,
       @Nullable List<SourceFile> definitions,
-      @Micros long snapshot, boolean hindsight, @Nullable JsonNode labels,
+      @Micros long snapshot,
+      boolean hindsight,
+      @Nullable JsonNode labels,
       byte @Nullable [] encodedLabels) {}
 
   private record Column(String name, String feature, ColumnType type) {}
@@ -203,8 +205,10 @@ public final class TrainingRoutes implements RouteGroup {
   private Recipe recipe(Request request, Order order, long snapshot) {
     Recipe recipe = recipe(order, snapshot);
     List<SourceFile> files = order.definitions();
-    if (order.hindsight() && (files != null || !timeline.catalog().cluster().level().isAtLeast(Level.V0_6))) {
-      throw FurrowException.refused("hindsight takes no definitions, and needs any upgrade to be finished");
+    if (order.hindsight()
+        && (files != null || !timeline.catalog().cluster().level().isAtLeast(Level.V0_6))) {
+      throw FurrowException.refused(
+          "hindsight takes no definitions, and needs any upgrade to be finished");
     }
     if (files == null) {
       return order.hindsight() ? recipe.withHindsight() : recipe;

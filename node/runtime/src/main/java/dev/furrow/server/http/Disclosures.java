@@ -19,7 +19,8 @@ public interface Disclosures {
     TRAINING_SET,
     DISTRIBUTION,
     LOAD_REPORT,
-    REJECT
+    REJECT,
+    EXPORT
   }
 
   /** In place of the key of a rejected record that has none. */

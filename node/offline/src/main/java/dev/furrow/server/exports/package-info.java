@@ -1,0 +1,2 @@
+/** Gives a table's rows back, page by page from every shard. */
+package dev.furrow.server.exports;
