@@ -24,7 +24,7 @@ record CostByPart(Map<String, Cpu> threads) {
     APPLYING("shard-job|store"),
     PEERS_AND_LOGS("peer|shard|wal|decision"),
     REGISTRY_AND_TICKS("registry|timeline|fed-catalog|catalog"),
-    OTHER_CALLS("batch|ForkJoinPool|turn"),
+    OTHER_CALLS("batch|ForkJoinPool|turn|metrics"),
     COLLECTOR("G1|GC |VM Thread"),
     COMPILERS("C[12] Compiler"),
     OTHER("");

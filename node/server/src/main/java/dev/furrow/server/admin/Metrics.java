@@ -3,6 +3,7 @@ package dev.furrow.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.net.Credentials;
 import dev.furrow.net.LocalNode;
@@ -28,6 +29,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -38,6 +42,8 @@ public final class Metrics implements RouteGroup {
   private final Tokens tokens;
   private final PrometheusMeterRegistry registry;
   private final LatencyHistograms latencies;
+  private final Executor pageWriter =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("metrics").daemon().factory());
 
   public Metrics(
       LocalNode self,
@@ -112,9 +118,12 @@ public final class Metrics implements RouteGroup {
     routes.get("/metrics", Access.PUBLIC, request -> scrape(tokens.vouchFor(request)));
   }
 
-  /** One at a time, since anyone may ask, and many would take every virtual thread's carrier. */
+  /**
+   * One at a time, since anyone may ask, and many would take every virtual thread's carrier. On a
+   * virtual thread, the JDK's writer would also grow its buffer word by word: 16 MB for each page.
+   */
   private synchronized Response scrape(boolean hasToken) {
-    String page = registry.scrape();
+    String page = Futures.await(CompletableFuture.supplyAsync(registry::scrape, pageWriter));
     return Response.of(
         "text/plain; version=0.0.4; charset=utf-8",
         (hasToken ? page : withoutNames(page)).getBytes(UTF_8));

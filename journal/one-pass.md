@@ -1,0 +1,83 @@
+# What a score costs outside the evaluator
+
+## The problem
+
+A local score passed about 18 classes and 10 futures, authenticated twice, found its alias and checked its lag three times, and allocated 10 KB.
+The plan was to save 20 µs with one reused record for each request, 10 with less garbage and fewer timers, and 10 with a socket loop of our own.
+
+**The profile did not bear that out.** The futures cost about 2 µs, and no step in Java cost over 5. The largest saving lay elsewhere: in how many loops share the work.
+
+## How we measured
+
+One node of four cores took one node's share of the main benchmark: `harrow` with 600 borrowers and two days, at 6,667 requests/s over 167 connections with TLS.
+The virtual machine (a Xeon) and its disk were shared with builds and other benchmarks, so two runs differ by a fifth, and **no latency here means much.**
+Rival settings therefore took turns every 1.5 or 2 s within one run. [The patch](../experiments/one-pass/README.md) left out the evaluator for three scores in four, so that one loop could carry the rate.
+
+## One loop, not two
+
+| The loops' µs a score; medians of 4 to 8 turns | One loop | Two | Four |
+|---|---|---|---|
+| First run | 106 | 143 | |
+| Third run | 106 | 139 | 165 |
+| Wake-ups for a score, in that run | 0.33 | 0.81 | 1.26 |
+
+`Staffing` added a loop at 65% busy, and went back from two only under 60% in all. So a load that kept one loop 70% busy ran on two, for a third more CPU.
+It now adds one at 85%. It can't know beforehand what doing without a loop will save, so it tries, and waits twice as long after each failure.
+The price is a longer queue: by our sums 0.6 ms on average at 85%.
+
+### Why two cost more
+
+A sleep of over 200 µs empties the core's caches. We take it that the host polls a halted core for that long, which is KVM's default, and then gives it away.
+
+| Before a walk through 400 KiB | The sleeps' CPU, µs | The walk's; two runs |
+|---|---|---|
+| No sleep | | 44; 45 |
+| 150 µs | 7 | 54; 47 |
+| 250 µs | 11 | 157; 155 |
+| 600 µs | 14 | 211; 210 |
+| Four sleeps of 140 µs | 25 | 122; 117 |
+
+This also explains why a score costs twice as much at a low rate as in a loop of its own.
+
+| Also tried | One loop | Two | Four | Verdict |
+|---|---|---|---|---|
+| Waking an idle loop every 110 µs | 99, against 106 | 125, against 139 | 152, against 165 | **Not kept, although it would improve the benchmark.** It only moves the cost to the host, which then polls all the time. A node that had a use for the time saved would not be sleeping. |
+| A round at most every 0.4 ms; 0.8 ms | 104; 101, against 106 | 131 at 0.8 ms, against 143 | | Not kept. It adds 0.5 to 1.5 ms to the median, and the p99 is not yet within its target. |
+| Pinning each loop to a core, with or without the other threads | 94-105, against 91-102 | 115-154, against 120-143 | | No gain |
+
+## The steps of a score
+
+Shares of two profiles, in µs a score. The second had 1,500 scores a second on each node, and so colder caches, which hides some of the gain.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Netty's and `SslHandler`'s part of sending | 6.1 | 2.3 | `SocketWriter`. By turns it saved 1.6, so trust that more. |
+| The answer's JSON | 3.9 | 1.9 | A thread keeps its generator, and the id is spelled without strings. |
+| Three latency timers | 2.5 | Under 1.3 | `Latencies` has two cache lines in place of a dozen objects. |
+| Tokens | 3.0 | Under 1.3 | A connection remembers its verdict for one edition of the catalog. |
+| Collecting disk reads | 1.0 | Under 0.5 | They are taken from the kernel's ring. |
+| An identity hash, and the wall clock's microseconds | 1.6 | | Both were calls into the JVM. |
+
+| Not built | It would save | |
+|---|---|---|
+| One record in place of the futures | 2 | Each layer's failures would need a second way up, beside the futures that forwards and parts use. |
+| Finding the alias once | 0.4 | The second look-up is warm. |
+| A stream's lag once for each tick and shard | 0.8 | A model is asked about twice a tick on a node, so keeping it for each model would gain nothing. |
+| Building a decision's row off the loop | 1.3 | A request's inputs would be written as JSON twice. |
+| Reading without Netty's channel and `SslHandler` | 2 to 4 | It needs a second TLS handler. |
+| Huge pages for class data and `malloc` | 3% of the loops | One run, in which one node's memory was collapsed from outside. It needs a thread that sweeps the process's mappings. |
+
+## The decisions' spool
+
+Loops took page faults in the spool, 0.9 µs a score on average, and the pages were missing and not just protected. Its 32 MiB of spare sheets were idle and dirty, so a node
+that was short of memory wrote them out and dropped them. A loop then read them back, which holds up every safepoint too.
+
+Sheets are now locked in memory. There are three spares in place of sixteen, which were there to outlast a stalled disk: making files now has a thread of its own, so
+used sheets go round meanwhile. Faults after a write-back remain, at 0.6 µs. The benchmark's limit on the page cache now counts locked pages, or they would have widened it.
+
+## Garbage
+
+A page of metrics allocated 16 MB, which at the benchmark's one a second was a quarter of a quiet node's garbage. On a virtual thread the JDK's `BufferedWriter` starts with 512 characters,
+and grows by only what each write needs. The page is now written on a platform thread.
+
+The loops still allocate 10 KB a score, and Kafka's reader 2 KB an event. Collecting takes 1 to 4 µs a request, so we left both.
