@@ -7,6 +7,7 @@ import dev.furrow.core.LagCause;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageCodec;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ record Frame(int type, long call, byte[] body) {
   static final int REPLY = 254;
   static final int FAILURE = 255;
   static final long NO_REPLY = 0;
+
+  private static final int HEADER_BYTES = Integer.BYTES + 1 + Long.BYTES;
 
   private record Failure(
       ErrorCode code,
@@ -51,10 +54,17 @@ record Frame(int type, long call, byte[] body) {
     return failure.tryAnother() ? thrown : thrown.onEveryNode();
   }
 
+  /** Its size on the connection. */
+  int bytes() {
+    return HEADER_BYTES + body.length;
+  }
+
+  void writeTo(ByteBuffer out) {
+    out.putInt(body.length).put((byte) type).putLong(call).put(body);
+  }
+
   /** Length, type, call, body. Until the peer has proved itself, only small frames pass. */
   static final class Codec extends ByteToMessageCodec<Frame> {
-    private static final int HEADER_BYTES = Integer.BYTES + 1 + Long.BYTES;
-
     private int maxBodyBytes = 1_024;
 
     void trustPeer() {
@@ -63,9 +73,9 @@ record Frame(int type, long call, byte[] body) {
 
     @Override
     protected void encode(ChannelHandlerContext context, Frame frame, ByteBuf out) {
-      out.ensureWritable(HEADER_BYTES + frame.body.length);
-      out.writeInt(frame.body.length).writeByte(frame.type).writeLong(frame.call);
-      out.writeBytes(frame.body);
+      int end = out.ensureWritable(frame.bytes()).writerIndex() + frame.bytes();
+      frame.writeTo(out.nioBuffer(out.writerIndex(), frame.bytes()));
+      out.writerIndex(end);
     }
 
     @Override

@@ -43,7 +43,7 @@ final class Link {
   private boolean connecting;
   private boolean wasUsed;
   private boolean isHangingUp;
-  private @Nullable Channel channel;
+  private @Nullable FrameWriter writer;
 
   Link(NodeAddress to, EventLoop loop, Consumer<Link> connector) {
     this.to = to;
@@ -94,11 +94,10 @@ final class Link {
             });
   }
 
-  void onTrusted(Channel trusted) {
+  void onTrusted(FrameWriter trusted) {
     connecting = false;
-    channel = trusted;
-    takeUnsent().forEach(frame -> trusted.write(frame, trusted.voidPromise()));
-    trusted.flush();
+    writer = trusted;
+    takeUnsent().forEach(trusted::write);
   }
 
   void onReply(Frame frame) {
@@ -117,8 +116,8 @@ final class Link {
   void closeIfIdle() {
     loop.execute(
         () -> {
-          if (!wasUsed && calls.isEmpty() && channel instanceof Channel idle) {
-            channel = null;
+          if (!wasUsed && calls.isEmpty() && writer instanceof FrameWriter idle) {
+            writer = null;
             connecting = isHangingUp = true;
             idle.close();
           }
@@ -128,10 +127,10 @@ final class Link {
 
   private void write(Frame frame) {
     wasUsed = true;
-    if (channel != null ? !channel.isWritable() : unsentBytes > MAX_QUEUED_BYTES) {
+    if (writer != null ? !writer.isWritable() : unsentBytes > MAX_QUEUED_BYTES) {
       fail(frame.call(), ErrorCode.OVERLOADED, "is not keeping up");
-    } else if (channel != null) {
-      channel.writeAndFlush(frame, channel.voidPromise());
+    } else if (writer != null) {
+      writer.write(frame);
     } else if (System.nanoTime() - failedAt < RECONNECT_PAUSE_NANOS) {
       fail(frame.call(), ErrorCode.UNAVAILABLE, "is unreachable");
     } else {
@@ -155,11 +154,11 @@ final class Link {
       connectIfNeeded();
       return;
     }
-    if (channel == null) {
+    if (writer == null) {
       // The end of a connection that worked says nothing of the next, so only this one pauses.
       failedAt = System.nanoTime();
     }
-    channel = null;
+    writer = null;
     takeUnsent().forEach(frame -> fail(frame.call(), ErrorCode.UNAVAILABLE, "is unreachable"));
     List.copyOf(calls.keySet())
         .forEach(id -> fail(id, ErrorCode.OUTCOME_UNKNOWN, "hung up before it answered"));

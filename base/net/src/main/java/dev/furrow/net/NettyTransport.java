@@ -33,12 +33,14 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class NettyTransport implements Transport, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyTransport.class);
-  private static final AttributeKey<String> PEER = AttributeKey.valueOf("peer");
+  private static final AttributeKey<Caller> CALLER = AttributeKey.valueOf("caller");
 
   /** A small cluster keeps its idle links, which spares it handshakes as a node fails. */
   static final int LINKS_KEPT = 16;
 
   private static final Duration IDLE_AFTER = Duration.ofSeconds(30);
+
+  private record Caller(String node, FrameWriter replies) {}
 
   private record Route(NodeAddress to, Track track) {}
 
@@ -226,7 +228,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
           Consumer<String> onTrusted =
               peer -> {
                 if (to.isFor(peer)) {
-                  link.onTrusted(channel);
+                  link.onTrusted(writerOf(channel));
                 } else {
                   channel.close();
                 }
@@ -242,11 +244,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
     Consumer<String> onTrusted =
         peer -> {
-          channel.attr(PEER).set(peer);
+          channel.attr(CALLER).set(new Caller(peer, writerOf(channel)));
           channel.closeFuture().addListener(_ -> hangUps.accept(peer));
         };
     Handshake handshake = Handshake.ofListener(self, this::loopFor, onTrusted);
     setUp(channel, handshake, frame -> answer(channel, frame));
+  }
+
+  private static FrameWriter writerOf(Channel channel) {
+    return new FrameWriter(channel.pipeline().context(Frame.Codec.class));
   }
 
   private static void setUp(Channel channel, Handshake handshake, Consumer<Frame> receiver) {
@@ -257,7 +263,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new FlushConsolidationHandler(256, true),
             new Frame.Codec(),
             handshake,
             new SimpleChannelInboundHandler<Frame>() {
@@ -280,17 +285,18 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private void answer(Channel channel, Frame frame) {
-    CompletableFuture<byte[]> reply =
-        dispatch(channel.attr(PEER).get(), frame.type(), frame.body());
+    Caller caller = channel.attr(CALLER).get();
+    CompletableFuture<byte[]> reply = dispatch(caller.node(), frame.type(), frame.body());
     long call = frame.call();
     if (call != Frame.NO_REPLY) {
       reply.whenComplete(
           (body, failure) ->
-              channel.writeAndFlush(
-                  failure == null
-                      ? new Frame(Frame.REPLY, call, body)
-                      : Frame.failure(call, FurrowException.of(failure)),
-                  channel.voidPromise()));
+              caller
+                  .replies()
+                  .write(
+                      failure == null
+                          ? new Frame(Frame.REPLY, call, body)
+                          : Frame.failure(call, FurrowException.of(failure))));
     }
   }
 

@@ -15,6 +15,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -199,13 +201,50 @@ class NettyTransportTest {
     }
   }
 
+  /** Small frames go straight to the socket, and must not pass large ones or those that it refused. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void framesOfAllSizesArriveWholeAndInOrderAtANodeThatWasNotReading(boolean tls) throws IOException {
+    ClusterIdentity cluster = cluster(tls);
+    LocalNode callee = node(cluster, "b");
+    Random random = new Random(59);
+    List<byte[]> bodies = new ArrayList<>();
+    for (int i = 0; i < 2_000; i++) {
+      bodies.add(new byte[random.nextInt(1 << random.nextInt(18))]);
+      random.nextBytes(bodies.getLast());
+    }
+    List<byte[]> arrived = new CopyOnWriteArrayList<>();
+    CompletableFuture<Void> allSent = new CompletableFuture<>();
+    try (var b = new NettyTransport(callee);
+        var a = new NettyTransport(node(cluster, "a"))) {
+      b.on(
+          ECHO,
+          (_, body) -> {
+            arrived.add(body);
+            if (arrived.size() == 2) {
+              allSent.join();
+            }
+            return CompletableFuture.completedFuture(body);
+          });
+      List<CompletableFuture<byte[]>> echoes = new ArrayList<>();
+      for (byte[] body : bodies) {
+        echoes.add(a.call(callee.address(), ECHO, body, PATIENCE));
+        Futures.await(echoes.getFirst());
+      }
+      allSent.complete(null);
+
+      assertThat(Futures.awaitAll(echoes)).containsExactlyElementsOf(bodies);
+      assertThat(arrived).containsExactlyElementsOf(bodies);
+    }
+  }
+
   @Test
   void aLinkThatWasResetConnectsAgainForTheNextCall() {
-    EmbeddedChannel channel = new EmbeddedChannel();
+    EmbeddedChannel channel = new EmbeddedChannel(new Frame.Codec());
     AtomicInteger connections = new AtomicInteger();
     Link link =
         new Link(new NodeAddress("b", 1), channel.eventLoop(), _ -> connections.incrementAndGet());
-    link.onTrusted(channel);
+    link.onTrusted(new FrameWriter(channel.pipeline().firstContext()));
     link.onClosed();
 
     var ping = link.call(NAME.id(), Transport.EMPTY, PATIENCE);

@@ -60,9 +60,16 @@ public final class CopyChoice {
   private static final Comparator<Ranked> BEST_FIRST = Comparator.comparing(Ranked::rank);
   private static final long LATE = Duration.ofMillis(10).toNanos();
 
+  /** A node has stalled once it has had a call for so long, and answered none meanwhile. */
+  private static final long STALL = Duration.ofMillis(4).toNanos();
+
+  private static final long STALL_COUNTS_FOR = Duration.ofMillis(250).toNanos();
+
   /** The best first. */
   private enum Rank {
     OWN,
+    /** The request has just called it, so the two calls can share a packet and a wake-up. */
+    CALLED,
     /** Its pages are warm. */
     PRIMARY,
     OTHER,
@@ -79,6 +86,12 @@ public final class CopyChoice {
     final AtomicBoolean pinging = new AtomicBoolean();
     volatile long silentUntil = System.nanoTime();
     volatile long pingedAt = System.nanoTime() - PING_PAUSE;
+    volatile long stalledAt = System.nanoTime();
+    volatile long heardAt = System.nanoTime();
+
+    boolean isStalled(long now) {
+      return stalledAt - heardAt > 0 && now - stalledAt < STALL_COUNTS_FOR;
+    }
   }
 
   private final String self;
@@ -195,16 +208,38 @@ public final class CopyChoice {
     peer(node).standing.attempted(beganAt, now, poor);
   }
 
-  List<String> byPreference(Catalog catalog, int shard, long time) {
+  /** A call to the node has ended, whether or not it was still awaited. */
+  void heardFrom(String node) {
+    peer(node).heardAt = System.nanoTime();
+  }
+
+  /** For a node that has yet to answer a call. After a yes it is asked last, until it answers any. */
+  boolean hasStalled(String node, long askedAt, long now) {
+    if (now - askedAt < STALL || node.equals(self) || now - peer(node).heardAt < STALL) {
+      return false;
+    }
+    peer(node).stalledAt = now;
+    return true;
+  }
+
+  /**
+   * The nodes with a copy of the shard, the best first.
+   *
+   * @param called the node that the same request called last
+   */
+  List<String> byPreference(Catalog catalog, int shard, long time, @Nullable String called) {
     if (shard >= catalog.allPlacements().size() || catalog.placement(shard).members().isEmpty()) {
       throw FurrowException.unavailable("shard " + shard + " has no copies yet; try again");
     }
     ShardPlacement placement = catalog.placement(shard);
     Set<String> live = timeline.liveNodes();
+    long now = System.nanoTime();
     List<Ranked> ranked = new ArrayList<>();
     for (List<String> nodes : List.of(placement.members(), placement.retiring())) {
       for (String node : nodes) {
-        ranked.add(new Ranked(node, rank(node, placement, live, time)));
+        Rank rank = rank(node, placement, live, time, now);
+        boolean isWell = rank == Rank.PRIMARY || rank == Rank.OTHER;
+        ranked.add(new Ranked(node, isWell && node.equals(called) ? Rank.CALLED : rank));
       }
     }
     ranked.sort(BEST_FIRST);
@@ -215,8 +250,7 @@ public final class CopyChoice {
     return nodes;
   }
 
-  private Rank rank(String node, ShardPlacement placement, Set<String> live, long time) {
-    long now = System.nanoTime();
+  private Rank rank(String node, ShardPlacement placement, Set<String> live, long time, long now) {
     if (node.equals(self)) {
       return usable(placement.shard()) instanceof ShardStore own
               && CatalogFreshness.isCurrent(timeline, own, time)
@@ -227,7 +261,7 @@ public final class CopyChoice {
     if (!live.contains(node) || now - peer.silentUntil < 0) {
       return Rank.DEAD;
     }
-    if (peer.standing.isEjected(now) || timeline.slowNodes().containsKey(node)) {
+    if (peer.isStalled(now) || peer.standing.isEjected(now) || timeline.slowNodes().containsKey(node)) {
       return Rank.SLOW;
     }
     return node.equals(placement.primary()) ? Rank.PRIMARY : Rank.OTHER;

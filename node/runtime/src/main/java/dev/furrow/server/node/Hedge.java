@@ -17,7 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,80 +29,101 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends up in `result`.
 final class Hedge<R> {
+  /** One call's way to the nodes, and what it knows of them. */
+  interface Caller<R> {
+    CompletableFuture<R> ask(String node);
+
+    /** Asked of the latest node each time that the patience runs out, if another is left. */
+    boolean isWorthRacing(String node);
+
+    /** Asked of it at any moment before that, with the {@code nanoTime} at which it was asked. */
+    boolean isWorthRacingEarly(String node, long askedAt, long now);
+
+    /** Asked when a node has refused for being busy or behind, if another is left. */
+    boolean isWorthRetrying();
+
+    /** Nobody waits for silent nodes alone. */
+    boolean isSilent(String node);
+
+    /** Once it gives a reason, that is the answer. */
+    @Nullable FurrowException whyEnded();
+  }
+
   private final List<String> nodes;
-  private final BooleanSupplier worthRetrying;
-  private final Function<String, CompletableFuture<R>> ask;
+  private final long patience;
+  private final Caller<R> caller;
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final AtomicInteger asked = new AtomicInteger();
   private final AtomicInteger failed = new AtomicInteger();
   private final AtomicReference<FurrowException> mostTelling = new AtomicReference<>();
-  private final Map<String, CompletableFuture<R>> attempts = new ConcurrentHashMap<>();
 
-  private Hedge(
-      List<String> nodes,
-      BooleanSupplier worthRetrying,
-      Function<String, CompletableFuture<R>> ask) {
+  /** In the order of the nodes. */
+  private final AtomicReferenceArray<@Nullable CompletableFuture<R>> attempts;
+
+  private volatile long askedAt;
+  private volatile long dueAt;
+
+  private Hedge(List<String> nodes, Duration patience, Caller<R> caller) {
     this.nodes = nodes;
-    this.worthRetrying = worthRetrying;
-    this.ask = ask;
+    this.patience = patience.toNanos();
+    this.caller = caller;
+    attempts = new AtomicReferenceArray<>(nodes.size());
   }
 
-  /**
-   * @param worthRacing asked of the latest node each time that {@code patience} runs out, if
-   *     another is left
-   * @param worthRetrying asked when a node has refused for being busy or behind, if another is left
-   * @param silent asked then of each node that has yet to answer; nobody waits for those alone
-   * @param whyEnded asked then too; once it gives a reason, that is the answer
-   */
-  static <R> CompletableFuture<R> race(
-      List<String> nodes,
-      Duration patience,
-      Predicate<String> worthRacing,
-      BooleanSupplier worthRetrying,
-      Predicate<String> silent,
-      Supplier<@Nullable FurrowException> whyEnded,
-      Function<String, CompletableFuture<R>> ask) {
-    Hedge<R> hedge = new Hedge<>(nodes, worthRetrying, ask);
-    hedge.askNext();
+  static <R> CompletableFuture<R> race(List<String> nodes, Duration patience, Caller<R> caller) {
+    Hedge<R> hedge = new Hedge<>(nodes, patience, caller);
+    long now = System.nanoTime();
+    hedge.dueAt = now + hedge.patience;
+    hedge.askNext(now);
     if (!hedge.result.isDone()) {
-      Runnable check =
-          () -> {
-            if (whyEnded.get() instanceof FurrowException ended) {
-              hedge.fail(ended);
-              return;
-            }
-            int asked = hedge.asked.get();
-            if (asked < nodes.size() && worthRacing.test(nodes.get(asked - 1))) {
-              hedge.askNext();
-            }
-            hedge.giveUpIfOnlyLeft(silent);
-          };
-      long nanos = patience.toNanos();
-      // An event loop's own timer wakes no other thread.
-      ScheduledExecutorService timers =
-          Objects.requireNonNullElse(
-              ThreadExecutorMap.currentExecutor(), ForkJoinPool.commonPool());
-      Future<?> timer = timers.scheduleWithFixedDelay(check, nanos, nanos, TimeUnit.NANOSECONDS);
-      hedge.result.whenComplete(
-          (_, _) -> {
-            timer.cancel(false);
-            hedge.cancelAttempts();
-          });
+      CallWatch.watch(hedge, now);
     }
     return hedge.result;
   }
 
-  private void askNext() {
+  CompletableFuture<R> result() {
+    return result;
+  }
+
+  /** The {@code nanoTime} at which the patience next runs out. */
+  long dueAt() {
+    return dueAt;
+  }
+
+  /** Asks another node or gives up, if it is time to. One thread at a time calls it. */
+  void look(long now) {
+    int count = asked.get();
+    boolean hasAnother = count < nodes.size();
+    if (now - dueAt < 0) {
+      if (hasAnother && caller.isWorthRacingEarly(nodes.get(count - 1), askedAt, now)) {
+        askNext(now);
+      }
+      return;
+    }
+    dueAt = now + patience;
+    if (caller.whyEnded() instanceof FurrowException ended) {
+      fail(ended);
+      return;
+    }
+    if (hasAnother && caller.isWorthRacing(nodes.get(count - 1))) {
+      askNext(now);
+    }
+    giveUpIfOnlySilentOnesAreLeft();
+  }
+
+  private void askNext(long now) {
     int index = asked.getAndIncrement();
     if (index >= nodes.size() || result.isDone()) {
       return;
     }
-    CompletableFuture<R> attempt = Futures.attempt(() -> ask.apply(nodes.get(index)));
-    attempts.put(nodes.get(index), attempt);
+    askedAt = now;
+    CompletableFuture<R> attempt = Futures.attempt(() -> caller.ask(nodes.get(index)));
+    attempts.set(index, attempt);
     attempt.whenComplete(
         (answer, failure) -> {
           if (failure == null) {
             result.complete(answer);
+            cancelAttempts();
           } else if (!result.isDone()) {
             onFailure(FurrowException.of(failure));
           }
@@ -112,7 +134,11 @@ final class Hedge<R> {
   }
 
   private void cancelAttempts() {
-    attempts.values().forEach(attempt -> attempt.cancel(false));
+    for (int index = 0; index < attempts.length(); index++) {
+      if (attempts.get(index) instanceof CompletableFuture<R> attempt) {
+        attempt.cancel(false);
+      }
+    }
   }
 
   private void onFailure(FurrowException failure) {
@@ -122,8 +148,8 @@ final class Hedge<R> {
     }
     mostTelling.accumulateAndGet(failure, Hedge::moreTelling);
     int failures = failed.incrementAndGet();
-    if (asked.get() < nodes.size() && (!maySpread(failure) || worthRetrying.getAsBoolean())) {
-      askNext();
+    if (asked.get() < nodes.size() && (!maySpread(failure) || caller.isWorthRetrying())) {
+      askNext(System.nanoTime());
     } else if (failures >= Math.min(asked.get(), nodes.size())) {
       giveUp();
     }
@@ -134,11 +160,15 @@ final class Hedge<R> {
     return failure.code() == ErrorCode.OVERLOADED || failure.code() == ErrorCode.STALE;
   }
 
-  private void giveUpIfOnlyLeft(Predicate<String> silent) {
+  private void giveUpIfOnlySilentOnesAreLeft() {
     int failures = failed.get();
     long unheard =
-        attempts.entrySet().stream()
-            .filter(attempt -> !attempt.getValue().isDone() && silent.test(attempt.getKey()))
+        IntStream.range(0, nodes.size())
+            .filter(
+                index ->
+                    attempts.get(index) instanceof CompletableFuture<R> attempt
+                        && !attempt.isDone()
+                        && caller.isSilent(nodes.get(index)))
             .count();
     if (failures + unheard == nodes.size()) {
       giveUp();
@@ -164,5 +194,6 @@ final class Hedge<R> {
 
   private void fail(FurrowException failure) {
     Futures.refuse(result, failure);
+    cancelAttempts();
   }
 }

@@ -13,6 +13,9 @@ final class HedgeBudget {
   /** A race only saves time, but a call that can't be retried fails. */
   private static final int KEPT_FOR_RETRIES = 300 * CALLS_PER_RACE;
 
+  /** Many a stall ends by itself, so racing those must leave some for calls that are overdue. */
+  private static final int KEPT_FROM_EARLY_RACES = 350 * CALLS_PER_RACE;
+
   private final AtomicInteger balance = new AtomicInteger(RESERVE);
 
   void earn() {
@@ -21,6 +24,10 @@ final class HedgeBudget {
 
   boolean spendOnRace() {
     return spend(KEPT_FOR_RETRIES + CALLS_PER_RACE);
+  }
+
+  boolean spendOnEarlyRace() {
+    return spend(KEPT_FROM_EARLY_RACES + CALLS_PER_RACE);
   }
 
   boolean spendOnRetry() {

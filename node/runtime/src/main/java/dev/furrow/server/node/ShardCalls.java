@@ -26,6 +26,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import dev.furrow.net.Crew;
+import org.jspecify.annotations.Nullable;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -95,6 +98,7 @@ public final class ShardCalls {
   private final NotFoundCheck notFoundCheck;
   private final CopyChoice copies;
   private final HedgeBudget hedges = new HedgeBudget();
+  private final LongAdder furtherAttempts = new LongAdder();
   private final Map<String, Registered> functions = new ConcurrentHashMap<>();
   private final Map<CallId, Ticket> running = new ConcurrentHashMap<>();
 
@@ -133,6 +137,11 @@ public final class ShardCalls {
 
   public CopyChoice copies() {
     return copies;
+  }
+
+  /** How often a call has gone to a further copy, in a race or after a failure. */
+  public long furtherAttempts() {
+    return furtherAttempts.sum();
   }
 
   /** Registers a function whose request and result travel as JSON. */
@@ -197,7 +206,7 @@ public final class ShardCalls {
 
       @Override
       public CompletableFuture<R> elsewhere(int shard, long time, Q request) {
-        List<String> others = copies.byPreference(timeline.catalog(), shard, time);
+        List<String> others = copies.byPreference(timeline.catalog(), shard, time, null);
         others.remove(self.name());
         return others.isEmpty()
             ? Futures.refusal(FurrowException.unavailable("the shard has no other copy"))
@@ -293,7 +302,10 @@ public final class ShardCalls {
 
   private CompletableFuture<byte[]> race(
       String name, Pace pace, Duration patience, int shard, long time, byte[] body, Ticket whole) {
-    List<String> nodes = copies.byPreference(timeline.catalog(), shard, time);
+    // Only an event loop sends calls together, and the cluster's one ticket is no single request's.
+    boolean isBatched = Crew.Member.ofThisThread() != null && !whole.equals(Ticket.CLUSTER);
+    List<String> nodes =
+        copies.byPreference(timeline.catalog(), shard, time, isBatched ? whole.lastCalled() : null);
     return race(nodes, name, pace, patience, shard, time, body, whole);
   }
 
@@ -306,80 +318,154 @@ public final class ShardCalls {
       long time,
       byte[] body,
       Ticket whole) {
-    Catalog catalog = timeline.catalog();
-    boolean awaited = pace == Pace.INTERACTIVE;
     hedges.earn();
-    return Hedge.race(
-        nodes,
-        patience,
-        node ->
-            !timeline.liveNodes().contains(node)
-                || (awaited && (copies.isSilent(node) || hedges.spendOnRace())),
-        () -> !awaited || hedges.spendOnRetry(),
-        node -> awaited && copies.isSilent(node),
-        whole::whyEnded,
-        node -> {
-          if (node.equals(self.name())) {
-            Ticket ticket = whole.forAttempt();
-            return givenUpBy(runHere(name, shard, time, body, ticket), ticket::cancel);
-          }
-          long began = System.nanoTime();
-          NodeAddress address = Addresses.of(catalog.node(node));
-          long number = numbers.incrementAndGet();
-          Bytes.Writer out = new Bytes.Writer(body.length + 64).int64(number);
-          whole.writeTo(out);
-          byte[] message = out.string(name).varint(shard).int64(time).sized(body).toArray();
-          CompletableFuture<byte[]> attempt =
-              givenUpBy(
-                  awaited && catalog.cluster().level().isAtLeast(Level.V0_6)
-                      ? callTimed(address, message, whole)
-                      : transport.call(address, pace.message, message, pace.timeout),
-                  () ->
-                      transport.send(
-                          address,
-                          MessageType.CANCEL_CALL,
-                          new Bytes.Writer().int64(number).toArray()));
-          if (awaited) {
-            var _ =
-                attempt.whenComplete(
-                    (_, failure) -> {
-                      copies.note(node, began, failure);
-                      if (failure == null
-                          && !node.equals(nodes.getFirst())
-                          && System.nanoTime() - began < patience.toNanos()) {
-                        hedges.refund();
-                      }
-                    });
-          }
-          return attempt;
-        });
+    return Hedge.race(nodes, patience, new Outgoing(name, pace, patience, shard, time, body, whole));
   }
 
-  private CompletableFuture<byte[]> callTimed(NodeAddress address, byte[] message, Ticket ticket) {
-    return Futures.copy(
-            transport.call(address, MessageType.TIMED_CALL, message, Pace.INTERACTIVE.timeout))
-        .thenApply(
-            reply -> {
-              Bytes.Reader in = new Bytes.Reader(reply);
-              ticket.noteQueued(in.varint());
-              return in.sized();
-            });
+  /** One call of this node's, which may go to several copies. */
+  private final class Outgoing implements Hedge.Caller<byte[]> {
+    private final Catalog catalog = timeline.catalog();
+    private final String name;
+    private final Pace pace;
+    private final Duration patience;
+    private final int shard;
+    private final long time;
+    private final byte[] body;
+    private final Ticket whole;
+    private final boolean isAwaited;
+    private volatile boolean hasAsked;
+    private volatile boolean wasRacedEarly;
+
+    Outgoing(
+        String name, Pace pace, Duration patience, int shard, long time, byte[] body, Ticket whole) {
+      this.name = name;
+      this.pace = pace;
+      this.patience = patience;
+      this.shard = shard;
+      this.time = time;
+      this.body = body;
+      this.whole = whole;
+      isAwaited = pace == Pace.INTERACTIVE;
+    }
+
+    @Override
+    public boolean isWorthRacing(String node) {
+      return !timeline.liveNodes().contains(node)
+          || (isAwaited && (copies.isSilent(node) || hedges.spendOnRace()));
+    }
+
+    @Override
+    public boolean isWorthRacingEarly(String node, long askedAt, long now) {
+      if (!isAwaited || !copies.hasStalled(node, askedAt, now) || !hedges.spendOnEarlyRace()) {
+        return false;
+      }
+      wasRacedEarly = true;
+      return true;
+    }
+
+    @Override
+    public boolean isWorthRetrying() {
+      return !isAwaited || hedges.spendOnRetry();
+    }
+
+    @Override
+    public boolean isSilent(String node) {
+      return isAwaited && copies.isSilent(node);
+    }
+
+    @Override
+    public @Nullable FurrowException whyEnded() {
+      return whole.whyEnded();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> ask(String node) {
+      boolean isFurther = hasAsked;
+      hasAsked = true;
+      if (isFurther) {
+        furtherAttempts.increment();
+      }
+      return node.equals(self.name()) ? askOwnCopy() : askPeer(node, isFurther);
+    }
+
+    private CompletableFuture<byte[]> askOwnCopy() {
+      Ticket ticket = whole.forAttempt();
+      CompletableFuture<byte[]> attempt = Futures.copy(runHere(name, shard, time, body, ticket));
+      var _ =
+          attempt.whenComplete(
+              (_, failure) -> {
+                if (isGivenUp(attempt, failure)) {
+                  ticket.cancel();
+                }
+              });
+      return attempt;
+    }
+
+    private CompletableFuture<byte[]> askPeer(String node, boolean isFurther) {
+      long began = System.nanoTime();
+      NodeAddress address = Addresses.of(catalog.node(node));
+      long number = numbers.incrementAndGet();
+      CompletableFuture<byte[]> attempt = send(node, address, number);
+      var _ =
+          attempt.whenComplete(
+              (_, failure) -> {
+                if (isGivenUp(attempt, failure)) {
+                  byte[] which = new Bytes.Writer().int64(number).toArray();
+                  transport.send(address, MessageType.CANCEL_CALL, which);
+                }
+                if (isAwaited) {
+                  judge(node, isFurther, began, attempt.isCancelled(), failure);
+                }
+              });
+      return attempt;
+    }
+
+    private void judge(
+        String node, boolean isFurther, long began, boolean hasLost, @Nullable Throwable failure) {
+      copies.note(node, began, hasLost ? null : failure);
+      if (failure == null && isFurther && !wasRacedEarly && System.nanoTime() - began < patience.toNanos()) {
+        hedges.refund();
+      }
+    }
+
+    private CompletableFuture<byte[]> send(String node, NodeAddress address, long number) {
+      Bytes.Writer out = new Bytes.Writer(body.length + 96).int64(number);
+      whole.writeTo(out);
+      whole.noteCallTo(node);
+      out.string(name).varint(shard).int64(time).sized(body);
+      boolean isTimed = isAwaited && catalog.cluster().level().isAtLeast(Level.V0_6);
+      MessageType type = isTimed ? MessageType.TIMED_CALL : pace.message;
+      CompletableFuture<byte[]> attempt = new CompletableFuture<>();
+      var _ =
+          transport
+              .call(address, type, out.toArray(), pace.timeout)
+              .whenComplete(
+                  (reply, failure) -> {
+                    copies.heardFrom(node);
+                    if (failure != null) {
+                      Futures.refuse(attempt, FurrowException.of(failure));
+                      return;
+                    }
+                    try {
+                      attempt.complete(isTimed ? untimed(reply, whole) : reply);
+                    } catch (RuntimeException malformed) {
+                      attempt.completeExceptionally(malformed);
+                    }
+                  });
+      return attempt;
+    }
   }
 
-  /** An attempt that tells its work to end when it is cancelled, or times out. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The attempt has the outcome.
-  private static CompletableFuture<byte[]> givenUpBy(
-      CompletableFuture<byte[]> work, Runnable cancel) {
-    CompletableFuture<byte[]> attempt = Futures.copy(work);
-    attempt.whenComplete(
-        (_, failure) -> {
-          if (attempt.isCancelled()
-              || (failure != null
-                  && FurrowException.of(failure).code() == ErrorCode.OUTCOME_UNKNOWN)) {
-            cancel.run();
-          }
-        });
-    return attempt;
+  private static byte[] untimed(byte[] reply, Ticket ticket) {
+    Bytes.Reader in = new Bytes.Reader(reply);
+    ticket.noteQueued(in.varint());
+    return in.sized();
+  }
+
+  /** Whether an attempt has ended by losing a race or timing out, while its work may go on. */
+  private static boolean isGivenUp(CompletableFuture<?> attempt, @Nullable Throwable failure) {
+    return attempt.isCancelled()
+        || (failure != null && FurrowException.of(failure).code() == ErrorCode.OUTCOME_UNKNOWN);
   }
 
   private CompletableFuture<byte[]> answer(String caller, byte[] message, boolean isTimed) {

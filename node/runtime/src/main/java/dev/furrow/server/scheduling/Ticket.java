@@ -43,6 +43,9 @@ public final class Ticket {
   /** A pool's threads see it, since the loop hands them the work afterwards. */
   private boolean hadATurnOnALoop;
 
+  /** Threads race on this, harmlessly. */
+  private @Nullable String lastCalled;
+
   private Ticket(
       Account team,
       @Nullable Ticket parent,
@@ -181,6 +184,15 @@ public final class Ticket {
   /** If so, a door has let it in, and only what takes long in it is background work. */
   boolean hasHadATurnOnALoop() {
     return hadATurnOnALoop || (parent != null && parent.hasHadATurnOnALoop());
+  }
+
+  public void noteCallTo(String node) {
+    lastCalled = node;
+  }
+
+  /** The node that this work last called, if any. */
+  public @Nullable String lastCalled() {
+    return lastCalled;
   }
 
   /** Whether it was refused for being one too many. */

@@ -9,7 +9,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import dev.furrow.net.EventLoops;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class HedgeTest {
   @Test
@@ -18,7 +25,7 @@ class HedgeTest {
     List<String> asked = new CopyOnWriteArrayList<>();
 
     CompletableFuture<String> answer =
-        Hedge.race(
+        race(
             List.of("slow", "quick", "spare"),
             Duration.ofMillis(1),
             _ -> true,
@@ -42,7 +49,7 @@ class HedgeTest {
     FurrowException gone = FurrowException.unavailable("the caller hung up");
 
     CompletableFuture<String> answer =
-        Hedge.race(
+        race(
             List.of("far"),
             Duration.ofMillis(1),
             _ -> false,
@@ -66,6 +73,8 @@ class HedgeTest {
   @Test
   void racesLeaveSomeOfTheBudgetToRetriesAndAllTogetherAddATenth() {
     HedgeBudget budget = new HedgeBudget();
+    while (budget.spendOnEarlyRace()) {}
+    assertThat(budget.spendOnRace()).isTrue();
     while (budget.spendOnRace()) {}
     assertThat(budget.spendOnRetry()).isTrue();
     while (budget.spendOnRetry()) {}
@@ -73,7 +82,7 @@ class HedgeTest {
     int further = 0;
     for (int call = 0; call < 10_000; call++) {
       budget.earn();
-      further += (budget.spendOnRace() ? 1 : 0) + (budget.spendOnRetry() ? 1 : 0);
+      further += (budget.spendOnEarlyRace() ? 1 : 0) + (budget.spendOnRace() ? 1 : 0) + (budget.spendOnRetry() ? 1 : 0);
     }
     assertThat(further).isEqualTo(1_000);
   }
@@ -82,7 +91,7 @@ class HedgeTest {
     List<String> asked = new CopyOnWriteArrayList<>();
     FurrowException refusal = new FurrowException(code, "no");
     CompletableFuture<String> answer =
-        Hedge.race(
+        race(
             List.of("first", "second"),
             Duration.ofMinutes(1),
             _ -> false,
@@ -102,7 +111,7 @@ class HedgeTest {
     FurrowException stale = new FurrowException(ErrorCode.STALE, "behind");
 
     CompletableFuture<String> answer =
-        Hedge.race(
+        race(
             List.of("frozen", "behind"),
             Duration.ofMillis(1),
             _ -> true,
@@ -112,5 +121,101 @@ class HedgeTest {
             node -> node.equals("frozen") ? new CompletableFuture<>() : Futures.refusal(stale));
 
     assertThat(answer).failsWithin(Duration.ofMinutes(1)).withThrowableThat().withCause(stale);
+  }
+
+  @Test
+  @Timeout(60)
+  @SuppressWarnings("FutureReturnValueIgnored") // The later calls only make the loop look.
+  void aLoopsNextCallRacesThoseOfAStalledNodeLongBeforeTheyAreDue() throws Exception {
+    try (EventLoops loops = new EventLoops("test", 1)) {
+      CompletableFuture<String> stalled =
+          loops.group().submit(() -> callOf("stalled", Duration.ofHours(1))).get();
+      CompletableFuture<String> atWork =
+          loops.group().submit(() -> callOf("at work", Duration.ofHours(1))).get();
+
+      while (!stalled.isDone()) {
+        loops.group().submit(() -> callOf("at work", Duration.ofHours(1))).get();
+        Thread.sleep(1);
+      }
+
+      assertThat(stalled).isCompletedWithValue("spare");
+      assertThat(atWork).isNotDone();
+    }
+  }
+
+  @Test
+  void aQuietLoopRacesEachCallWhenItIsDue() throws Exception {
+    try (EventLoops loops = new EventLoops("test", 1)) {
+      List<CompletableFuture<String>> calls =
+          loops
+              .group()
+              .submit(
+                  () ->
+                      Stream.of(3_600_000, 30, 5)
+                          .map(millis -> callOf("at work", Duration.ofMillis(millis)))
+                          .toList())
+              .get();
+
+      assertThat(calls.get(1)).succeedsWithin(Duration.ofMinutes(1));
+      assertThat(calls.get(2)).isDone();
+      assertThat(calls.get(0)).isNotDone();
+    }
+  }
+
+  /** To a node that never answers, and then to one that does. */
+  private static CompletableFuture<String> callOf(String first, Duration patience) {
+    return race(
+        List.of(first, "spare"),
+        patience,
+        _ -> true,
+        () -> true,
+        _ -> false,
+        () -> null,
+        node -> node.equals(first) ? new CompletableFuture<>() : CompletableFuture.completedFuture(node));
+  }
+
+  /** Only a node named "stalled" is raced early. */
+  private static CompletableFuture<String> race(
+      List<String> nodes,
+      Duration patience,
+      Predicate<String> worthRacing,
+      BooleanSupplier worthRetrying,
+      Predicate<String> silent,
+      Supplier<FurrowException> whyEnded,
+      Function<String, CompletableFuture<String>> ask) {
+    return Hedge.race(
+        nodes,
+        patience,
+        new Hedge.Caller<>() {
+          @Override
+          public CompletableFuture<String> ask(String node) {
+            return ask.apply(node);
+          }
+
+          @Override
+          public boolean isWorthRacing(String node) {
+            return worthRacing.test(node);
+          }
+
+          @Override
+          public boolean isWorthRacingEarly(String node, long askedAt, long now) {
+            return node.equals("stalled");
+          }
+
+          @Override
+          public boolean isWorthRetrying() {
+            return worthRetrying.getAsBoolean();
+          }
+
+          @Override
+          public boolean isSilent(String node) {
+            return silent.test(node);
+          }
+
+          @Override
+          public FurrowException whyEnded() {
+            return whyEnded.get();
+          }
+        });
   }
 }

@@ -9,6 +9,7 @@ import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -34,6 +35,7 @@ final class ScoreRouting {
     this.evaluators = evaluators;
     this.answering = answering;
     copies = calls.copies();
+    FunctionCounter.builder("furrow.further.attempts", calls, ShardCalls::furtherAttempts).register(metrics);
     forwarded = metrics.counter("furrow.forwarded.scores");
     onAnyCopy =
         calls.cancellable(
