@@ -1,4 +1,4 @@
-"""What a hop costs: forward.py FURROW FOLDER [RATE]
+"""What a hop costs: forward.py FURROW FOLDER [RATE], with an unpacked release's `furrow`
 
 Starts two nodes with one copy of each shard, and scores keys of the first and then of the second
 through the first. It prints the CPU of both nodes' event loops, in microseconds a request.
@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 import furrow
-from furrow._routing import Topology
+import xxhash
 
 command, folder = sys.argv[1], Path(sys.argv[2])
 rate = int(sys.argv[3]) if len(sys.argv) > 3 else 3_000
@@ -42,11 +42,14 @@ def score(link: ssl.SSLSocket, token: str, keys: list[int], count: int, gap: flo
 
 
 shutil.rmtree(folder, ignore_errors=True)
-start = ["--dir", str(folder), "--nodes", "2", "--copies", "1", "--port", str(PORT), "--tls"]
-subprocess.run([command, "cluster", "start", *start], check=True, stdout=subprocess.DEVNULL)
+lib = Path(command).with_name("lib")
+jars = ":".join(str(lib / jar) for jar in (lib / "cli.classpath").read_text().strip().split(":"))
+starter = str(Path(__file__).with_name("StartWithTls.java"))
+subprocess.run(["java", f"-Dfurrow.lib={lib}", "-cp", jars, starter, str(folder), str(PORT)], check=True)
 try:
-    token = json.loads((folder / "cluster.json").read_text())["token"]
-    authority = str(next(folder.rglob("ca*.pem")))
+    cluster = json.loads((folder / "cluster.json").read_text())
+    token, pids = cluster["token"], [node["pid"] for node in cluster["nodes"]]
+    authority = str(folder / "identity/ca.pem")
     url = f"https://127.0.0.1:{PORT}"
     with furrow.Client(url, token, authority) as client:
         view = {"name": "sums", "version": 1, "team": "risk", "inputs": {"x": "long"}}
@@ -56,10 +59,9 @@ try:
         client.post("/v1/models", {"text": f"{{name: double, team: risk, {model}}}"})
         client.record("double", 1, "review", passed=True)
         client.promote("double", 1)
-        topology = Topology.of(client.get("/v1/topology"))
-        listed = subprocess.run(["pgrep", "-f", f"--data {folder}/n".lstrip("-")], capture_output=True)
-        pids = [int(pid) for pid in listed.stdout.split()]
-        own = [key for key in range(2_000) if topology.copies_of(key) == [url]]
+        placement = client.get("/v1/topology")["placement"]
+        hashes = {key: xxhash.xxh3_64_intdigest(str(key).encode()) for key in range(2_000)}
+        own = [key for key, hashed in hashes.items() if placement[hashed * len(placement) >> 64] == ["n1"]]
         others = [key for key in range(2_000) if key not in own]
         tls = ssl.create_default_context(cafile=authority)
         link = tls.wrap_socket(socket.create_connection(("127.0.0.1", PORT)), server_hostname="127.0.0.1")

@@ -2,7 +2,6 @@ package dev.furrow.net;
 
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -15,11 +15,11 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -201,10 +201,13 @@ class NettyTransportTest {
     }
   }
 
-  /** Small frames go straight to the socket, and must not pass large ones or those that it refused. */
+  /**
+   * Small frames go straight to the socket, and must not pass large ones or those that it refused.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void framesOfAllSizesArriveWholeAndInOrderAtANodeThatWasNotReading(boolean tls) throws IOException {
+  void framesOfAllSizesArriveWholeAndInOrderAtANodeThatWasNotReading(boolean tls)
+      throws IOException {
     ClusterIdentity cluster = cluster(tls);
     LocalNode callee = node(cluster, "b");
     Random random = new Random(59);

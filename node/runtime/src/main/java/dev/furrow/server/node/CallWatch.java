@@ -12,8 +12,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unanswered calls of one event loop. It looks at them as new ones begin, so a busy loop notices
- * a stalled node within a millisecond and is never woken for that. One alarm covers a quiet loop.
+ * The unanswered calls of one event loop. It looks at them as new ones begin, so a busy loop
+ * notices a stalled node within a millisecond and is never woken for that. One alarm covers a quiet
+ * loop.
  */
 final class CallWatch {
   private static final long LOOK_EVERY = Duration.ofMillis(1).toNanos();

@@ -213,7 +213,9 @@ public final class CopyChoice {
     peer(node).heardAt = System.nanoTime();
   }
 
-  /** For a node that has yet to answer a call. After a yes it is asked last, until it answers any. */
+  /**
+   * For a node that has yet to answer a call. After a yes it is asked last, until it answers any.
+   */
   boolean hasStalled(String node, long askedAt, long now) {
     if (now - askedAt < STALL || node.equals(self) || now - peer(node).heardAt < STALL) {
       return false;
@@ -261,7 +263,9 @@ public final class CopyChoice {
     if (!live.contains(node) || now - peer.silentUntil < 0) {
       return Rank.DEAD;
     }
-    if (peer.isStalled(now) || peer.standing.isEjected(now) || timeline.slowNodes().containsKey(node)) {
+    if (peer.isStalled(now)
+        || peer.standing.isEjected(now)
+        || timeline.slowNodes().containsKey(node)) {
       return Rank.SLOW;
     }
     return node.equals(placement.primary()) ? Rank.PRIMARY : Rank.OTHER;

@@ -8,6 +8,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.Level;
 import dev.furrow.core.ShardMap;
+import dev.furrow.net.Crew;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.NodeAddress;
@@ -27,11 +28,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import dev.furrow.net.Crew;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs named functions on whichever copy of a shard can answer, this node's first. */
 public final class ShardCalls {
@@ -319,7 +319,8 @@ public final class ShardCalls {
       byte[] body,
       Ticket whole) {
     hedges.earn();
-    return Hedge.race(nodes, patience, new Outgoing(name, pace, patience, shard, time, body, whole));
+    return Hedge.race(
+        nodes, patience, new Outgoing(name, pace, patience, shard, time, body, whole));
   }
 
   /** One call of this node's, which may go to several copies. */
@@ -337,7 +338,13 @@ public final class ShardCalls {
     private volatile boolean wasRacedEarly;
 
     Outgoing(
-        String name, Pace pace, Duration patience, int shard, long time, byte[] body, Ticket whole) {
+        String name,
+        Pace pace,
+        Duration patience,
+        int shard,
+        long time,
+        byte[] body,
+        Ticket whole) {
       this.name = name;
       this.pace = pace;
       this.patience = patience;
@@ -423,7 +430,10 @@ public final class ShardCalls {
     private void judge(
         String node, boolean isFurther, long began, boolean hasLost, @Nullable Throwable failure) {
       copies.note(node, began, hasLost ? null : failure);
-      if (failure == null && isFurther && !wasRacedEarly && System.nanoTime() - began < patience.toNanos()) {
+      if (failure == null
+          && isFurther
+          && !wasRacedEarly
+          && System.nanoTime() - began < patience.toNanos()) {
         hedges.refund();
       }
     }

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.net.EventLoops;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import dev.furrow.net.EventLoops;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -82,7 +82,10 @@ class HedgeTest {
     int further = 0;
     for (int call = 0; call < 10_000; call++) {
       budget.earn();
-      further += (budget.spendOnEarlyRace() ? 1 : 0) + (budget.spendOnRace() ? 1 : 0) + (budget.spendOnRetry() ? 1 : 0);
+      further +=
+          (budget.spendOnEarlyRace() ? 1 : 0)
+              + (budget.spendOnRace() ? 1 : 0)
+              + (budget.spendOnRetry() ? 1 : 0);
     }
     assertThat(further).isEqualTo(1_000);
   }
@@ -171,7 +174,10 @@ class HedgeTest {
         () -> true,
         _ -> false,
         () -> null,
-        node -> node.equals(first) ? new CompletableFuture<>() : CompletableFuture.completedFuture(node));
+        node ->
+            node.equals(first)
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(node));
   }
 
   /** Only a node named "stalled" is raced early. */

@@ -43,7 +43,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -301,8 +300,11 @@ public final class Gatherer {
     return CompletableFuture.allOf(columns.toArray(CompletableFuture[]::new))
         .thenApply(
             _ -> {
-              List<Column> all = columns.stream().map(CompletableFuture::join).toList();
-              return IntStream.range(0, asks.size()).mapToObj(row -> join(plan, all, row)).toList();
+              List<Column> all = new ArrayList<>(columns.size());
+              columns.forEach(column -> all.add(column.join()));
+              Others[] rows = new Others[asks.size()];
+              Arrays.setAll(rows, row -> join(plan, all, row));
+              return Arrays.asList(rows);
             });
   }
 
@@ -349,7 +351,19 @@ public final class Gatherer {
     BiFunction<LongList, Column, CompletableFuture<Column>> readAt =
         (times, into) ->
             Rerouting.start(
-                timeline, map -> read(map, part, asks, times, into, order, ticket, mayEvaluate));
+                timeline,
+                map ->
+                    order.kind().isBulk()
+                        ? readRows(map, part, asks, times, into, order, ticket)
+                        : readOnlyRow(
+                            map,
+                            part,
+                            asks.getFirst(),
+                            times.getLong(0),
+                            into,
+                            order,
+                            ticket,
+                            mayEvaluate));
     if (part.calendars().size() == 1) {
       return readAt.apply(timesOf(part, 0, asks, order), column);
     }
@@ -396,15 +410,35 @@ public final class Gatherer {
             byCalendar.stream().distinct().mapToLong(Answer::nanos).sum());
   }
 
-  private CompletableFuture<Column> read(
+  private CompletableFuture<Column> readOnlyRow(
+      ShardMap map,
+      PlanPart part,
+      Ask ask,
+      long time,
+      Column column,
+      Order order,
+      Ticket ticket,
+      boolean mayEvaluate) {
+    if (!(column.keys()[0] instanceof EntityKey key)) {
+      return CompletableFuture.completedFuture(column);
+    }
+    return reader
+        .read(part, map.shardOf(key), order, new Lookup(key, time, ask.asOf()), ticket, mayEvaluate)
+        .thenApply(
+            answer -> {
+              column.answers()[0] = noted(part, order, answer);
+              return column;
+            });
+  }
+
+  private CompletableFuture<Column> readRows(
       ShardMap map,
       PlanPart part,
       List<Ask> asks,
       LongList times,
       Column column,
       Order order,
-      Ticket ticket,
-      boolean mayEvaluate) {
+      Ticket ticket) {
     record Share(List<Integer> rows, List<Lookup> lookups) {}
     Map<Integer, Share> byShard = new HashMap<>();
     for (int row = 0; row < asks.size(); row++) {
@@ -421,12 +455,11 @@ public final class Gatherer {
         (shard, share) ->
             calls.add(
                 reader
-                    .read(part, shard, order, share.lookups(), ticket, mayEvaluate)
+                    .readAll(part, shard, order, share.lookups(), ticket)
                     .thenAccept(
                         answers -> {
                           for (int i = 0; i < share.rows().size(); i++) {
-                            column.answers()[share.rows().get(i)] =
-                                noted(part, order, answers.get(i));
+                            column.answers()[share.rows().get(i)] = answers.get(i);
                           }
                         })));
     return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)).thenApply(_ -> column);

@@ -141,39 +141,34 @@ final class PartReader {
         calls.cancellable("training-part", ShardCalls.Pace.BACKGROUND, this::answerInSlices);
   }
 
+  /** For bulk work: one answer for each lookup, all of which are in one shard. */
+  CompletableFuture<List<Answer>> readAll(
+      PlanPart part, int shard, Order order, List<Lookup> lookups, Ticket ticket) {
+    byte[] message = encode(part.spec(), order, lookups);
+    return ticket
+        .call(() -> inBackground.on(shard, order.instant(), message))
+        .thenApply(PartReader::decode);
+  }
+
   /**
-   * One answer for each lookup, all of which are in one shard.
+   * For a request that a caller waits for.
    *
    * @param mayEvaluate whether this thread may do the work, as one that talks to peers may not
    */
-  CompletableFuture<List<Answer>> read(
-      PlanPart part,
-      int shard,
-      Order order,
-      List<Lookup> lookups,
-      Ticket ticket,
-      boolean mayEvaluate) {
-    if (order.kind().isBulk()) {
-      byte[] message = encode(part.spec(), order, lookups);
-      return ticket
-          .call(() -> inBackground.on(shard, order.instant(), message))
-          .thenApply(PartReader::decode);
-    }
-    Lookup lookup = lookups.getFirst();
-    CompletableFuture<Answer> answer =
-        mayEvaluate
-                && shards.local(shard) instanceof ShardStore store
-                && store.readableAt() >= order.instant()
-                && plans.getIfPresent(part.digest()) instanceof FedPlan compiled
-            ? answerHere(part.digest(), compiled, store, order, lookup, ticket)
-            : shared(
-                asked,
-                part.digest(),
-                order,
-                lookup,
-                ticket,
-                () -> ask(part, shard, order, lookup, ticket));
-    return answer.thenApply(List::of);
+  CompletableFuture<Answer> read(
+      PlanPart part, int shard, Order order, Lookup lookup, Ticket ticket, boolean mayEvaluate) {
+    return mayEvaluate
+            && shards.local(shard) instanceof ShardStore store
+            && store.readableAt() >= order.instant()
+            && plans.getIfPresent(part.digest()) instanceof FedPlan compiled
+        ? answerHere(part.digest(), compiled, store, order, lookup, ticket)
+        : shared(
+            asked,
+            part.digest(),
+            order,
+            lookup,
+            ticket,
+            () -> ask(part, shard, order, lookup, ticket));
   }
 
   private CompletableFuture<Answer> shared(

@@ -35,7 +35,8 @@ final class ScoreRouting {
     this.evaluators = evaluators;
     this.answering = answering;
     copies = calls.copies();
-    FunctionCounter.builder("furrow.further.attempts", calls, ShardCalls::furtherAttempts).register(metrics);
+    FunctionCounter.builder("furrow.further.attempts", calls, ShardCalls::furtherAttempts)
+        .register(metrics);
     forwarded = metrics.counter("furrow.forwarded.scores");
     onAnyCopy =
         calls.cancellable(
