@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -17,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 public record Entities(@JsonValue SortedMap<String, @Nullable EntityKey> keys) {
   public static final Entities NONE = new Entities(Collections.emptySortedMap());
 
-  private static final int MAX_TYPES = 64;
+  public static final int MAX_TYPES = 64;
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Entities of(JsonNode json) {
@@ -37,6 +38,26 @@ public record Entities(@JsonValue SortedMap<String, @Nullable EntityKey> keys) {
         new TreeMap<>((first == null ? NONE : first).keys);
     keys.putAll(more);
     return new Entities(keys);
+  }
+
+  /** What a mapper would write, without the serialisers that it sets up for each call. */
+  public String toJson() {
+    StringBuilder json = new StringBuilder("{");
+    keys.forEach(
+        (type, key) -> {
+          quote(type, json.append(json.length() > 1 ? "," : "")).append(':');
+          if (key == null) {
+            json.append("null");
+          } else {
+            quote(key.text(), json);
+          }
+        });
+    return json.append('}').toString();
+  }
+
+  private static StringBuilder quote(String text, StringBuilder json) {
+    JsonStringEncoder.getInstance().quoteAsString(text, json.append('"'));
+    return json.append('"');
   }
 
   private static EntityKey keyOf(String type, JsonNode key) {

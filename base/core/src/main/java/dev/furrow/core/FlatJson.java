@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits the commonest kind of JSON message into its members: one short object of single values, in
@@ -23,7 +24,9 @@ public final class FlatJson {
     NUMBER,
     TRUE,
     FALSE,
-    NULL
+    NULL,
+    /** Only for a splitter that has an inner one, which then has its members. */
+    OBJECT
   }
 
   private static final int MAX_BYTES = 16 << 10;
@@ -90,6 +93,7 @@ public final class FlatJson {
   }
 
   private final List<String> wanted;
+  private final @Nullable FlatJson inner;
   private final Map<String, Name> known = new HashMap<>();
   private final Name opening = new Name("", -1, -1);
   private final List<Name> byNumber = new ArrayList<>();
@@ -106,10 +110,17 @@ public final class FlatJson {
   private byte[] json = {};
 
   private long messages;
+  private long innerUsedIn;
   private int size;
 
   /** Takes the names that {@link #index} is to know. */
   public FlatJson(List<String> wanted) {
+    this(wanted, null);
+  }
+
+  /** The same, for messages in which one value may itself be such an object. */
+  public FlatJson(List<String> wanted, @Nullable FlatJson inner) {
+    this.inner = inner;
     this.wanted = wanted;
     int most = wanted.size() + MAX_OTHER_NAMES;
     names = new int[most];
@@ -227,6 +238,7 @@ public final class FlatJson {
       case 't' -> add(Kind.TRUE, start, endOfLiteral(start, TRUE, 4));
       case 'f' -> add(Kind.FALSE, start, endOfLiteral(start, FALSE, 5));
       case 'n' -> add(Kind.NULL, start, endOfLiteral(start, NULL, 4));
+      case '{' -> add(Kind.OBJECT, start, endOfObject(start));
       default -> add(Kind.NUMBER, start, endOfNumber(start));
     };
   }
@@ -251,6 +263,19 @@ public final class FlatJson {
         return json[end] == '"' ? end : DECLINED;
       }
     }
+  }
+
+  /** A brace within a text cuts that text short, so the inner splitter then declines. */
+  private int endOfObject(int start) {
+    if (inner == null || innerUsedIn == messages) {
+      return DECLINED;
+    }
+    innerUsedIn = messages;
+    int last = start;
+    while (json[last] != '}' && json[last] != 0) {
+      last++;
+    }
+    return inner.split(json, start, last + 1 - start) ? last + 1 : DECLINED;
   }
 
   private int endOfLiteral(int start, long literal, int length) {

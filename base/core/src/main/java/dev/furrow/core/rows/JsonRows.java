@@ -216,6 +216,7 @@ public final class JsonRows {
         case TRUE -> cell.bool(true);
         case FALSE -> cell.bool(false);
         case NULL -> {}
+        case OBJECT -> throw new IllegalStateException("this splitter has no inner one");
       }
     }
     return reader.finish();

@@ -162,7 +162,7 @@ public record Decision(
     return 512L
         + (inputs == null ? 0 : inputs.toString().length())
         + (floatTypes == null ? 0 : floatTypes.toString().length())
-        + (entities == null ? 0 : entities.toString().length())
+        + (entities == null ? 0 : entities.toJson().length())
         + (reasons == null
             ? 0
             : reasons.stream().mapToInt(reason -> 48 + reason.code().length()).sum())
@@ -187,7 +187,7 @@ public record Decision(
       row.set(11, 1);
     }
     row.setString(13, floatTypes == null ? null : Json.MAPPER.writeValueAsString(floatTypes));
-    row.setString(14, entities == null ? null : Json.MAPPER.writeValueAsString(entities));
+    row.setString(14, entities == null ? null : entities.toJson());
     if (reasons != null) {
       row.setString(15, Json.MAPPER.writeValueAsString(reasons));
     }

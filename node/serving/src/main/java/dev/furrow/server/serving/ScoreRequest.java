@@ -5,7 +5,6 @@ import dev.furrow.catalog.models.Alias;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
-import dev.furrow.core.FlatJson;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.Micros;
@@ -59,9 +58,7 @@ public record ScoreRequest(
   /** Of all inputs, written out. A body that is full of ordinary doubles stays below it. */
   private static final int MAX_DIGITS_IN_ALL = 64_000;
 
-  private static final ThreadLocal<FlatJson> FLAT =
-      ThreadLocal.withInitial(
-          () -> new FlatJson(List.of("entity", "alias", "reference", "include_features")));
+  private static final ThreadLocal<PlainScores> PLAIN = ThreadLocal.withInitial(PlainScores::new);
 
   public ScoreRequest {
     Bodies.required(entity, "entity");
@@ -133,9 +130,7 @@ public record ScoreRequest(
 
   /** Reads a body. One that is not plainly right goes to Jackson, which can say what is wrong. */
   static ScoreRequest read(byte[] body) {
-    FlatJson json = FLAT.get();
-    ScoreRequest plain = json.split(body, 0, body.length) ? ofPlain(json) : null;
-    if (plain != null) {
+    if (PLAIN.get().read(body) instanceof ScoreRequest plain) {
       return plain;
     }
     ScoreRequest request = Bodies.read(body, ScoreRequest.class);
@@ -160,36 +155,6 @@ public record ScoreRequest(
           "written without exponents, one entity's inputs may have %d digits; leave out those that the model does not read"
               .formatted(MAX_DIGITS_IN_ALL));
     }
-  }
-
-  private static @Nullable ScoreRequest ofPlain(FlatJson json) {
-    String entity = null;
-    String alias = Alias.CHAMPION;
-    String reference = null;
-    boolean includeFeatures = false;
-    for (int member = 0; member < json.size(); member++) {
-      String name = json.name(member);
-      FlatJson.Kind kind = json.kind(member);
-      boolean isText =
-          kind == FlatJson.Kind.TEXT
-              && json.length(member) > 0
-              && json.length(member) <= MAX_TEXT_LENGTH;
-      if (isText && name.equals("entity")) {
-        entity = json.text(member);
-      } else if (isText && name.equals("alias")) {
-        alias = json.text(member);
-      } else if (isText && name.equals("reference")) {
-        reference = json.text(member);
-      } else if (kind == FlatJson.Kind.TRUE && name.equals("include_features")) {
-        includeFeatures = true;
-      } else {
-        return null;
-      }
-    }
-    return entity == null
-        ? null
-        : new ScoreRequest(
-            EntityKey.of(entity), alias, null, reference, includeFeatures, Times.NEVER, false);
   }
 
   /** Even an input that no model reads is passed on and logged, and must be readable there. */
