@@ -12,16 +12,23 @@ import org.jspecify.annotations.Nullable;
  * reads of a {@link LocalFile} look here first, and verify what they find like any other bytes.
  */
 public abstract class Extents {
-  private static final int MEMORY_BYTES = 384 * 1024;
+  public static final int MEMORY_BYTES = 384 * 1024;
   private static final ThreadLocal<@Nullable Extents> CURRENT = new ThreadLocal<>();
 
-  final MemorySegment memory = Libc.reserve(MEMORY_BYTES);
+  final MemorySegment memory;
   private final List<EntitySpan> extents = new ArrayList<>();
 
   /** Other bytes, such as one block of a large entity, that the request turned out to need. */
   private final List<EntitySpan> ranges = new ArrayList<>();
 
   private long used;
+
+  /**
+   * @param memory {@link #MEMORY_BYTES} that start at a page
+   */
+  protected Extents(MemorySegment memory) {
+    this.memory = memory;
+  }
 
   public static @Nullable Extents current() {
     return CURRENT.get();

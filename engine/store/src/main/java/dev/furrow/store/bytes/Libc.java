@@ -39,6 +39,7 @@ final class Libc {
     IO_SETUP(206, 0),
     IO_DESTROY(207, 1),
     IO_SUBMIT(209, 2),
+    MADVISE(28, 233),
     MLOCK(149, 228);
 
     private final long number;

@@ -4,7 +4,23 @@ import java.lang.foreign.MemorySegment;
 
 /** Asks Linux to treat some memory specially. A refusal, or another system, only costs speed. */
 public final class Pages {
+  private static final long HUGE_BYTES = 2 << 20;
+  private static final int MADV_HUGEPAGE = 14;
+
   private Pages() {}
+
+  /** Zeroed pages that take no memory until used. Only if {@link DirectReads#ARE_SUPPORTED}. */
+  public static MemorySegment small(long bytes) {
+    return Libc.reserve(bytes);
+  }
+
+  /** The same, but each use takes 2 MiB. A direct read pins and maps each page that it fills. */
+  public static MemorySegment huge(long bytes) {
+    MemorySegment padded = Libc.reserve(bytes + HUGE_BYTES);
+    MemorySegment aligned = padded.asSlice(-padded.address() & (HUGE_BYTES - 1), bytes);
+    Libc.Call.MADVISE.make(aligned.address(), bytes, MADV_HUGEPAGE, 0, 0);
+    return aligned;
+  }
 
   /** Keeps a mapping in memory until it is unmapped, if the process may lock so much. */
   public static void lock(MemorySegment mapping) {

@@ -6,6 +6,7 @@ import dev.furrow.store.bytes.Extents;
 import dev.furrow.store.bytes.LocalFile;
 import dev.furrow.store.segment.ExtentFinder.Want;
 import dev.furrow.store.segment.RecordFile;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,7 @@ public final class Fetch extends Extents {
 
   private static final int MAX_RANGE_BYTES = 64 * 1024;
 
+  final boolean hasHugePages;
   private final Fetcher fetcher;
   private final List<EntityPiece> pool = new ArrayList<>();
   private final List<Piece> missing = new ArrayList<>();
@@ -37,7 +39,9 @@ public final class Fetch extends Extents {
   /** Whether everything that the request will read was listed, so that it need not list again. */
   private boolean isComplete;
 
-  Fetch(Fetcher fetcher) {
+  Fetch(Fetcher fetcher, MemorySegment memory, boolean hasHugePages) {
+    super(memory);
+    this.hasHugePages = hasHugePages;
     this.fetcher = fetcher;
   }
 

@@ -2,8 +2,11 @@ package dev.furrow.store.read;
 
 import dev.furrow.store.bytes.DirectReads;
 import dev.furrow.store.bytes.ExtentCache;
+import dev.furrow.store.bytes.Extents;
+import dev.furrow.store.bytes.Pages;
 import dev.furrow.store.segment.ExtentFinder;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.foreign.MemorySegment;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
@@ -12,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** Lends a {@link Fetch} to each of one event loop's requests. */
 public final class Fetcher {
   private static final int MAX_FETCHES = 256;
+
+  /** As many as a loop usually has under way. They take 6 MiB. */
+  private static final int ON_HUGE_PAGES = 16;
+
   private static final int RECENT_RANGES = 4096;
 
   /** After so many requests in a row found all in the page cache, they go straight there. */
@@ -27,9 +34,10 @@ public final class Fetcher {
   final ExtentCache cache;
   final ExtentFinder finder = new ExtentFinder();
 
-  /** A stack, so that the same few buffers are used over and over. */
+  /** Those on huge pages are a stack on top, so that the same few are used over and over. */
   private final Deque<Fetch> idle = new ConcurrentLinkedDeque<>();
 
+  private final MemorySegment hugePages = Pages.huge((long) ON_HUGE_PAGES * Extents.MEMORY_BYTES);
   private final long[] recentRanges = new long[RECENT_RANGES];
   private final Executor afterRound;
   private boolean isSubmitting;
@@ -82,8 +90,10 @@ public final class Fetcher {
     if (fetch != null || made == MAX_FETCHES) {
       return fetch;
     }
-    made++;
-    return new Fetch(this);
+    long at = (long) made++ * Extents.MEMORY_BYTES;
+    return made <= ON_HUGE_PAGES
+        ? new Fetch(this, hugePages.asSlice(at, Extents.MEMORY_BYTES), true)
+        : new Fetch(this, Pages.small(Extents.MEMORY_BYTES), false);
   }
 
   /** The reads of a round's requests share a system call, and one signal to the device. */
@@ -99,6 +109,10 @@ public final class Fetcher {
   }
 
   void takeBack(Fetch fetch) {
-    idle.push(fetch);
+    if (fetch.hasHugePages) {
+      idle.addFirst(fetch);
+    } else {
+      idle.addLast(fetch);
+    }
   }
 }
