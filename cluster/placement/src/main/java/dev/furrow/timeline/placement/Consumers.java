@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * would be refused meanwhile. So a partition goes only to a proven node: one that reads the topic
  * already, or has passed a trial beside the owner. The exception is a partition that nobody reads,
  * when there is no such node. A reader that can't reach the brokers is no longer proven, unless
- * none can. A slow node is emptied like one that is drained, since it makes every shard stale.
+ * none can. A slow node gets none. One that holds up its streams is emptied like one that is drained, since it makes every shard stale.
  */
 final class Consumers {
   private final Catalog catalog;
@@ -69,7 +69,7 @@ final class Consumers {
 
   private boolean isLeaving(String node) {
     return isGone(node)
-        || ((catalog.node(node).draining() || roster.isSlow(node)) && !willing.contains(node));
+        || ((catalog.node(node).draining() || roster.holdsUpStreams(node)) && !willing.contains(node));
   }
 
   private Stream<String> rested() {

@@ -73,7 +73,7 @@ final class Primaries {
     int shard = placement.shard();
     String primary = epoch.primary();
     boolean lacksData = held(primary, shard) < epoch.start();
-    boolean stalled = roster.isSlow(primary) || lag(primary, shard) > STALLED_MILLIS;
+    boolean stalled = roster.holdsUpStreams(primary) || lag(primary, shard) > STALLED_MILLIS;
     if (!roster.isLive(primary) || (isHealthy(primary, shard) && !lacksData && !stalled)) {
       return null;
     }

@@ -59,6 +59,7 @@ public final class Roster {
 
   private final Map<String, Entry> entries = new HashMap<>();
   private final SlowNodes slow = new SlowNodes();
+  private final Bottlenecks bottlenecks = new Bottlenecks();
   private Duration now = Duration.ZERO;
   private @Nullable Duration manyMissedSince;
 
@@ -89,9 +90,13 @@ public final class Roster {
     entries.computeIfAbsent(node, _ -> new Entry()).hungUp = true;
   }
 
-  /** Takes over an earlier verdict. Nothing waits for such a node's first heartbeat. */
+  /** Takes over an earlier verdict. Such a node has only a moment for its first heartbeat. */
   public void presumeSlow(String node, Symptom verdict) {
-    presumeDead(node);
+    if (!verdict.maySpareStreams()) {
+      presumeDead(node);
+    } else if (silence(node).compareTo(MISSED_AFTER) < 0) {
+      presumeSilent(node, MISSED_AFTER);
+    }
     slow.inherit(node, verdict, now);
   }
 
@@ -139,6 +144,11 @@ public final class Roster {
         now,
         nodes.stream().collect(toMap(node -> node, this::waits)),
         nodes.stream().filter(this::isDead).collect(toSet()));
+    bottlenecks.retain(slowNodes().keySet());
+    slowNodes()
+        .forEach(
+            (node, verdict) ->
+                bottlenecks.review(now, node, verdict, entry(node).waits, copiesLag(node)));
     long missed = nodes.stream().filter(this::isMissed).count();
     boolean areMany = missed > Math.max(FEW, Math.ceilDiv(nodes.size(), 3));
     manyMissedSince = areMany ? requireNonNullElse(manyMissedSince, now) : null;
@@ -152,6 +162,11 @@ public final class Roster {
       waits.put(Symptom.SILENCE, Wait.of(silence(node)));
     }
     return waits;
+  }
+
+  private Duration copiesLag(String node) {
+    return Duration.ofMillis(
+        entry(node).reports.values().stream().mapToLong(ShardReport::lagMillis).max().orElse(0));
   }
 
   private boolean isMissed(String node) {
@@ -175,6 +190,11 @@ public final class Roster {
 
   public boolean isSlow(String node) {
     return slowNodes().containsKey(node);
+  }
+
+  /** Whether it is slow, and {@linkplain Bottlenecks must give up} its partitions and primaries. */
+  boolean holdsUpStreams(String node) {
+    return bottlenecks.contains(node);
   }
 
   public Duration silence(String node) {

@@ -13,8 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster's one verdict of which nodes are slow. A slow node loses its Kafka partitions, its
- * primaries, the lead of the registry and {@code /ready}, and is asked last. This class reads no
+ * The cluster's one verdict of which nodes are slow. A slow node loses the lead of the registry and {@code /ready}, and is asked last. {@link Bottlenecks} says when its partitions and primaries follow. This class reads no
  * clock and does no I/O.
  *
  * <ul>

@@ -14,7 +14,12 @@ public enum Symptom {
   /** How long other copies have been answering before its disk could. */
   READS(500, "its disk is slow to read"),
   /** Since its last heartbeat. The verdict comes as it counts as dead, and outlasts its return. */
-  SILENCE(1_200, "its heartbeats are late");
+  SILENCE(1_200, "its heartbeats are late"),
+  /**
+   * Since its topics' readers last had everything stored. A backlog can happen to any node, so this
+   * makes none slow. It only says whether one that is must give up its partitions.
+   */
+  STREAMS(Integer.MAX_VALUE, "its streams are behind");
 
   private final int floorMillis;
   private final String description;
@@ -27,6 +32,11 @@ public enum Symptom {
   /** A shorter wait harms nobody, however well the other nodes do. */
   Duration floor() {
     return Duration.ofMillis(floorMillis);
+  }
+
+  /** Whether streams may still pass such a node in time, once requests have left it. */
+  boolean maySpareStreams() {
+    return this == CPU || this == READS;
   }
 
   public String description() {

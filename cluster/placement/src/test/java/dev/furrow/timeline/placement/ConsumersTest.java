@@ -47,10 +47,13 @@ class ConsumersTest {
   }
 
   @Test
-  void aSlowReadersPartitionsMoveAtOnceAndItNeedsATrialToGetAnyBack() {
+  void aSlowReadersPartitionsMoveOnceItLagsAndItNeedsATrialToGetAnyBack() {
     Partitions first = start(6, "a", "b", "c");
     List<String> all = List.of("a", "b", "c");
     roster.presumeSlow("c", Symptom.CPU);
+    roster.review(all);
+    assertThat(assign(first)).as("while its streams keep up").isEqualTo(first);
+    roster.heard("c", Map.of(Symptom.STREAMS, Wait.of(ofSeconds(2))));
     roster.review(all);
     Partitions without = after(first, "a", "b", "c");
     assertThat(shares(without.owners(), "a", "b")).containsExactly(3, 3);

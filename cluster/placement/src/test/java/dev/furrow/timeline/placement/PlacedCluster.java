@@ -56,6 +56,9 @@ final class PlacedCluster {
   /** Nodes whose threads wait long for a core. */
   final Set<String> starved = new HashSet<>();
 
+  /** Those whose threads wait only somewhat, and how late their streams are. */
+  final Map<String, Duration> pinched = new HashMap<>();
+
   /** Whether every link is cut but the leader's. */
   boolean onlyTheLeaderIsReached;
 
@@ -160,6 +163,9 @@ final class PlacedCluster {
   }
 
   private Map<Symptom, Wait> waits(String node) {
+    if (pinched.get(node) instanceof Duration late) {
+      return Map.of(Symptom.CPU, Wait.of(Duration.ofMillis(15)), Symptom.STREAMS, Wait.of(late));
+    }
     return Map.of(Symptom.CPU, Wait.of(Duration.ofMillis(starved.contains(node) ? 50 : 1)));
   }
 

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Consumer;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.registry.Command;
@@ -130,9 +131,41 @@ class PlacerTest {
   void aNewLeaderDoesNotWaitToHearFromTheSlowOneBeforeIt() {
     var cluster = new PlacedCluster(3, 0, 12);
     cluster.elect(_ -> Duration.ZERO);
-    cluster.roster().presumeSlow("n1", Symptom.CPU);
+    cluster.roster().presumeSlow("n1", Symptom.SYNCS);
     cluster.pause("n1", ofMillis(200));
     assertThat(cluster.led("n1")).isZero();
+  }
+
+  @Test
+  void oneThatOnlyLacksCpuHasHalfASecondToBeHeard() {
+    for (int silence : List.of(200, 700)) {
+      var cluster = new PlacedCluster(3, 0, 12);
+      cluster.elect(_ -> Duration.ZERO);
+      cluster.roster().presumeSlow("n1", Symptom.CPU);
+      cluster.pause("n1", ofMillis(silence));
+      assertThat(cluster.led("n1")).isEqualTo(silence < 500 ? 4 : 0);
+    }
+  }
+
+  @Test
+  void aSlowNodeKeepsItsPrimariesUntilItsReadersOrCopiesLagOrThatHasLasted() {
+    List<Consumer<PlacedCluster>> reasons =
+        List.of(
+            cluster -> cluster.pinched.put("n1", ofMillis(1_100)),
+            cluster -> cluster.lags.put("n1", 1_100L),
+            cluster -> cluster.run(ofSeconds(21)));
+    for (Consumer<PlacedCluster> reason : reasons) {
+      var cluster = new PlacedCluster(3, 0, 12);
+      cluster.write();
+      cluster.pinched.put("n1", ofMillis(600));
+      cluster.run(ofSeconds(10));
+      assertThat(cluster.roster().isSlow("n1")).isTrue();
+      assertThat(cluster.led("n1")).isEqualTo(4);
+
+      reason.accept(cluster);
+      cluster.run(ofMillis(200));
+      assertThat(cluster.led("n1")).isZero();
+    }
   }
 
   @Test

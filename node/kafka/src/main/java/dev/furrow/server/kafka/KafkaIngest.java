@@ -1,5 +1,8 @@
 package dev.furrow.server.kafka;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
+import dev.furrow.timeline.placement.Symptom;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
@@ -106,6 +109,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
     transport.on(MessageType.RELAY_HEARTBEAT, (_, body) -> relayHere(Json.read(body, Relay.class)));
     transport.on(
         MessageType.STREAM_REPORT, (_, body) -> reportHere(Json.read(body, Integer.class)));
+    timeline.watch(Symptom.STREAMS, this::longestDelay);
     supervisor.scheduleWithFixedDelay(this::supervise, 0, CHECK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -223,6 +227,13 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
     TopicReader reader = readers.get(tableId);
     return CompletableFuture.completedFuture(
         Json.bytes(reader == null ? StreamReport.CLEAR : reader.report()));
+  }
+
+  private @Nullable Duration longestDelay() {
+    return readers.values().stream()
+        .map(TopicReader::delay)
+        .max(Comparator.naturalOrder())
+        .orElse(null);
   }
 
   private void supervise() {

@@ -95,6 +95,7 @@ final class Session implements AutoCloseable {
 
   private long takenBefore;
   private boolean hurries;
+  private long unhurriedAt = beganAt;
   private long writingCpuNanos;
 
   /** When it last took a record, or had trouble with a shard. */
@@ -166,6 +167,7 @@ final class Session implements AutoCloseable {
     cursors.forEach(cursor -> cursor.fetches().expectSilence(isAsleep()));
     hurries =
         taken > 0 && cursors.stream().anyMatch(cursor -> cursor.hasRoom() && cursor.backlog() > 0);
+    unhurriedAt = hurries ? unhurriedAt : now;
     if (hurries) {
       dueAt = now;
     } else if (usualWait(now) > SLOW_WRITE_NANOS) {
@@ -221,6 +223,12 @@ final class Session implements AutoCloseable {
             .sorted()
             .toArray();
     return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
+  }
+
+  /** A {@code nanoTime} whose records it has read, and most shards have stored. */
+  long currentAt() {
+    long now = System.nanoTime();
+    return now - Math.max(now - unhurriedAt, usualWait(now));
   }
 
   /** Whether the topic has been silent for so long that it has a round only for each watermark. */

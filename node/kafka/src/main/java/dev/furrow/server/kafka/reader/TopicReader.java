@@ -58,6 +58,7 @@ public final class TopicReader {
 
   private final Thread thread;
   private volatile boolean stopped;
+  private volatile long currentAt = System.nanoTime();
 
   public TopicReader(
       LocalNode localNode,
@@ -102,6 +103,11 @@ public final class TopicReader {
 
   public StreamReport report() {
     return status.report();
+  }
+
+  /** How far behind its own partitions are, for a reason that may be this node's. */
+  public Duration delay() {
+    return Duration.ofNanos(System.nanoTime() - currentAt);
   }
 
   public void relay(String producer, long time) {
@@ -225,7 +231,7 @@ public final class TopicReader {
           && advance(watch, session)
           && session.round()) {
         reach.note(watch.reachesLeaders(), session.reachesShards());
-
+        currentAt = assignment.onTrial() ? System.nanoTime() : session.currentAt();
         if (destination instanceof Storing) {
           // Ranges are read where they are stored, whatever their load.
           if (!assignment.isRanged()) {
