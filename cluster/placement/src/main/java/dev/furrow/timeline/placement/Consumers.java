@@ -3,6 +3,7 @@ package dev.furrow.timeline.placement;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
+import java.util.LinkedHashSet;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
@@ -37,7 +38,11 @@ final class Consumers {
   private final Catalog catalog;
   private final Roster roster;
   private final Predicate<String> keepsUp;
-  private final List<String> willing;
+  private final Set<String> willing;
+
+  /** Those of the willing that may be given more than they must. */
+  private final Set<String> rested;
+
   private final NameCounts total = new NameCounts();
 
   /**
@@ -54,7 +59,12 @@ final class Consumers {
     List<String> staying =
         live.stream().filter(n -> allDraining || !n.draining()).map(NodeRecord::name).toList();
     boolean allSlow = staying.stream().allMatch(roster::isSlow);
-    willing = staying.stream().filter(node -> allSlow || !roster.isSlow(node)).toList();
+    willing = staying.stream().filter(node -> allSlow || !roster.isSlow(node)).collect(Collectors.toCollection(LinkedHashSet::new));
+    rested =
+        willing.stream()
+            .filter(roster::isSettled)
+            .filter(keepsUp)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     catalog.partitions().forEach(topic -> topic.owners().values().forEach(total::add));
   }
 
@@ -70,10 +80,6 @@ final class Consumers {
   private boolean isLeaving(String node) {
     return isGone(node)
         || ((catalog.node(node).draining() || roster.holdsUpStreams(node)) && !willing.contains(node));
-  }
-
-  private Stream<String> rested() {
-    return willing.stream().filter(roster::isSettled).filter(keepsUp);
   }
 
   private final class Plan {
@@ -131,7 +137,7 @@ final class Consumers {
       }
       // A lone reader needs somebody who can take over at once.
       if ((proven.size() == 1 || proven.stream().anyMatch(this::isCutOff)) && trials.isEmpty()) {
-        rested()
+        rested.stream()
             .filter(node -> !proven.contains(node) && !owners.containsValue(node))
             .min(byLoad)
             .ifPresent(node -> trials.put(0, node));
@@ -157,8 +163,6 @@ final class Consumers {
     /** Has each range of hashes read where most of it is stored. */
     private void followShards() {
       ShardMap ranges = ShardMap.of(topic.count());
-      Set<String> rested = rested().collect(Collectors.toSet());
-      Set<String> able = Set.copyOf(willing);
       for (int partition = 0; partition < topic.count(); partition++) {
         HashRange range = ranges.rangeOf(partition);
         long middle = range.first() + ((range.last() - range.first()) >>> 1);
@@ -169,16 +173,16 @@ final class Consumers {
               partition,
               home.members().stream()
                   .filter(
-                      node -> able.contains(node) && (proven.isEmpty() || proven.contains(node)))
+                      node -> willing.contains(node) && (proven.isEmpty() || proven.contains(node)))
                   .min(comparing((String node) -> !sparesAHop(node, home)).thenComparing(byLoad))
                   .orElseGet(this::ablest));
-        } else if (nearerThan(owner, home, rested) instanceof String node) {
+        } else if (nearerThan(owner, home) instanceof String node) {
           give(partition, node);
         }
       }
     }
 
-    private @Nullable String nearerThan(String owner, ShardPlacement home, Set<String> rested) {
+    private @Nullable String nearerThan(String owner, ShardPlacement home) {
       boolean isAway = !home.members().contains(owner);
       return home.members().stream()
           .filter(rested::contains)
@@ -201,12 +205,18 @@ final class Consumers {
     }
 
     private void balance(Set<String> givers, Predicate<String> takers) {
+      // Most rounds move nothing, and then each owner is compared with the others only once.
+      Set<String> lightEnough = new HashSet<>();
       for (int partition = 0; partition < topic.count(); partition++) {
         String owner = owners.get(partition);
-        if (owner != null
-            && givers.contains(owner)
-            && lighterThan(owner, takers) instanceof String node) {
+        if (owner == null || !givers.contains(owner) || lightEnough.contains(owner)) {
+          continue;
+        }
+        if (lighterThan(owner, takers) instanceof String node) {
           give(partition, node);
+          lightEnough.clear();
+        } else {
+          lightEnough.add(owner);
         }
       }
     }
@@ -259,7 +269,7 @@ final class Consumers {
 
     private @Nullable String lighterThan(String owner, Predicate<String> takers) {
       int load = ofTopic.of(owner);
-      return rested()
+      return rested.stream()
           .filter(takers)
           .filter(node -> ofTopic.of(node) + 1 < load && mayRead(node))
           .min(byLoad)
