@@ -161,11 +161,16 @@ final class Router {
     ShardMap map = topology.shardMap();
     Route[] byShard = new Route[map.idLimit()];
     Iterator<Integer> ids = map.inHashOrder().iterator();
+    int displaced = 0;
     for (List<String> copies : topology.placement()) {
-      Set<Endpoint> order = new LinkedHashSet<>();
       List<Endpoint> holders = copies.stream().map(byName::get).filter(Objects::nonNull).toList();
-      holders.stream().filter(node -> !ailing.contains(node)).forEach(order::add);
-      int sound = order.size();
+      List<Endpoint> sound = new ArrayList<>(holders);
+      sound.removeAll(ailing);
+      if (!holders.isEmpty() && ailing.contains(holders.get(0))) {
+        // A slow node may stay the primary, and its calls must not all fall on one other.
+        Collections.rotate(sound, displaced++);
+      }
+      Set<Endpoint> order = new LinkedHashSet<>(sound);
       order.addAll(holders);
       // The given URLs come last, in case they are all that this network can reach.
       order.addAll(seeds);
@@ -173,7 +178,7 @@ final class Router {
       byShard[ids.next()] =
           new Route(
               List.copyOf(order),
-              sound,
+              sound.size(),
               primaries.computeIfAbsent(
                   primary, name -> new Primary(primaries.size(), new AtomicInteger())));
     }

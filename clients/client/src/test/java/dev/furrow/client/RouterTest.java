@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import dev.furrow.core.EntityKey;
 import java.net.URI;
 import java.util.List;
@@ -70,6 +71,20 @@ class RouterTest {
 
     update(Set.of());
     assertThat(router.route(EntityKey.of(7)).get(0).url).isEqualTo(url(shard));
+  }
+
+  @Test
+  void theShardsOfASlowPrimaryAreSharedOutAmongTheirOtherCopies() {
+    List<Topology.Member> members =
+        IntStream.range(0, 3)
+            .mapToObj(node -> new Topology.Member(name(node), url(node), null, true, node == 0))
+            .toList();
+    router.update(
+        new Topology(4, members, Collections.nCopies(4, List.of(name(0), name(1), name(2))), 0));
+
+    assertThat(IntStream.range(0, 400).mapToObj(key -> router.route(EntityKey.of(key)).get(0).url))
+        .filteredOn(url(1)::equals)
+        .hasSizeBetween(150, 250);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.furrow.timeline;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.furrow.timeline.feed.CoreTrial;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.NodeRecord;
@@ -139,6 +140,8 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
                 newcomers,
                 (logged, proved, end, reigns) -> salvage.beyond(logged, proved, end, reigns)),
             new MemberHost());
+    CoreTrial cores = new CoreTrial(() -> feed.slowNodes().get(local.name()) == Symptom.CPU);
+    vitals.watch(Symptom.CORES, () -> cores.reading(System.nanoTime()));
     vitals.watch(
         Symptom.SYNCS,
         () -> member.replica() instanceof RegistryReplica own ? own.group().syncWait() : null);

@@ -19,7 +19,9 @@ public enum Symptom {
    * Since its topics' readers last had everything stored. A backlog can happen to any node, so this
    * makes none slow. It only says whether one that is must give up its partitions.
    */
-  STREAMS(Integer.MAX_VALUE, "its streams are behind");
+  STREAMS(Integer.MAX_VALUE, "its streams are behind"),
+  /** A second while a node that is slow already fails its trials of CPU, and otherwise none. */
+  CORES(500, "it gets only a part of its cores");
 
   private final int floorMillis;
   private final String description;
@@ -36,7 +38,7 @@ public enum Symptom {
 
   /** Whether streams may still pass such a node in time, once requests have left it. */
   boolean maySpareStreams() {
-    return this == CPU || this == READS;
+    return this == CPU || this == CORES || this == READS;
   }
 
   public String description() {

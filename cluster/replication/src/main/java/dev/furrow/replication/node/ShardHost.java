@@ -114,6 +114,7 @@ public final class ShardHost implements Shards, AutoCloseable {
   private final WriteBundles bundles;
   private final BundleReplies replies;
   private final EntryPacker packer;
+  private final FormerReaders formerReaders = new FormerReaders();
   private final ReadWaiters readers;
   private final Map<Integer, StoreFolder> folders = new ConcurrentHashMap<>();
   private final ShardBudget queuedStreamed;
@@ -204,6 +205,7 @@ public final class ShardHost implements Shards, AutoCloseable {
     turns.execute(
         () -> {
           peers.onUpdate(update);
+          formerReaders.follow(update.catalog(), System.nanoTime());
           replicas.onUpdate(update);
           readers.check();
         });
@@ -401,8 +403,12 @@ public final class ShardHost implements Shards, AutoCloseable {
     List<WriteBundles.Piece> pieces = new ArrayList<>();
     List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
     do {
-      pieces.add(WriteBundles.Piece.readFrom(request));
-      receipts.add(new CompletableFuture<>());
+      WriteBundles.Piece piece = WriteBundles.Piece.readFrom(request);
+      pieces.add(piece);
+      receipts.add(
+          formerReaders.isOverstepping(writer, piece.payload())
+              ? CompletableFuture.completedFuture(new Receipt(peers.time(), false))
+              : new CompletableFuture<>());
     } while (request.remaining() > 0);
     return inTurn(
         turns,
@@ -410,7 +416,9 @@ public final class ShardHost implements Shards, AutoCloseable {
           replies.follow(writer, id, receipts, reply);
           for (int i = 0; i < pieces.size(); i++) {
             WriteBundles.Piece piece = pieces.get(i);
+            if (!receipts.get(i).isDone()) {
             appendStreamed(piece.shard(), piece.sentInEpoch(), piece.payload(), receipts.get(i));
+            }
           }
         });
   }

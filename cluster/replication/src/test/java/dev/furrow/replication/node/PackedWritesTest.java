@@ -3,6 +3,10 @@ package dev.furrow.replication.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.Map;
+import dev.furrow.registry.Command;
+import dev.furrow.catalog.parse.DefinitionParser;
+import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -131,6 +135,37 @@ class PackedWritesTest {
     cluster.deaf.clear();
     assertThat(Futures.awaitAll(answers)).allMatch(Receipt::applied);
     assertThat(amountsOn("c")).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void aReaderThatHasLostAPartitionMovesItsOffsetsNoFurther() throws IOException {
+    cluster.found(1, 1, "a", "old", "new");
+    String source =
+        """
+        sources:
+          - {name: payments, team: cards, entity: card, id: id, time: at, fields: {amount: long},
+             complete_from: 2020-01-01T00:00:00Z, watermark: event_time,
+             kafka: {brokers: 'localhost:1', topic: payments}}
+        """;
+    cluster.commit(
+        new Command.Apply(DefinitionParser.parse(List.of(new SourceFile("p.yaml", source))), null));
+    int table = cluster.catalog().table("payments").id();
+    cluster.commit(new Command.ReportPartitions(table, 2));
+    cluster.commit(new Command.AssignPartitions(table, Map.of(0, "old", 1, "old"), Map.of(), Map.of()));
+    assertThat(moves("old", table, 0, LaneMark.NO_OFFSET, 10)).isTrue();
+
+    cluster.commit(new Command.AssignPartitions(table, Map.of(0, "new", 1, "old"), Map.of(), Map.of()));
+    warmUp("new", 0);
+
+    assertThat(moves("old", table, 0, 10, 20)).as("a late write").isFalse();
+    assertThat(moves("old", table, 1, LaneMark.NO_OFFSET, 5)).as("of what it kept").isTrue();
+    assertThat(moves("new", table, 0, 10, 15)).isTrue();
+  }
+
+  private boolean moves(String reader, int table, int partition, long from, long to) {
+    List<LaneMark> marks = List.of(new LaneMark(partition, 2, from, to, 0));
+    ShardWrite write = ShardWrite.streamed(table, RowBatch.EMPTY, marks);
+    return Futures.await(cluster.host(reader).write(0, write)).applied();
   }
 
   @Test
