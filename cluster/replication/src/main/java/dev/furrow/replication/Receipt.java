@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param acceptedAt the time of the cut that accepted it, or the attempt at it that was stored
  * @param applied false if the store turned it down: its deadline had passed, its load was sealed, a
- *     mark did not start at its lane's next offset, or a replay was overtaken. The primary turns down a former reader's write itself.
+ *     mark did not start at its lane's next offset, or a replay was overtaken. The primary turns
+ *     down a former reader's write itself.
  * @param hiddenRows its streamed rows that a load, import or patch keeps from every read
  * @param inDoubt it was turned down since an earlier attempt may be stored; {@link Shards#write}
  *     fails then

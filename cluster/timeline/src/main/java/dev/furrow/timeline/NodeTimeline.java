@@ -2,7 +2,6 @@ package dev.furrow.timeline;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.furrow.timeline.feed.CoreTrial;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.NodeRecord;
@@ -21,6 +20,7 @@ import dev.furrow.registry.RegistryNews;
 import dev.furrow.registry.Validity;
 import dev.furrow.timeline.feed.Absences;
 import dev.furrow.timeline.feed.CatalogFetcher;
+import dev.furrow.timeline.feed.CoreTrial;
 import dev.furrow.timeline.feed.FailedCandidates;
 import dev.furrow.timeline.feed.Feed;
 import dev.furrow.timeline.feed.FoundedFlag;

@@ -3,7 +3,6 @@ package dev.furrow.timeline.placement;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
-import java.util.LinkedHashSet;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
@@ -14,6 +13,7 @@ import dev.furrow.core.ShardMap;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +21,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * would be refused meanwhile. So a partition goes only to a proven node: one that reads the topic
  * already, or has passed a trial beside the owner. The exception is a partition that nobody reads,
  * when there is no such node. A reader that can't reach the brokers is no longer proven, unless
- * none can. A slow node gets none. One that holds up its streams is emptied like one that is drained, since it makes every shard stale.
+ * none can. A slow node gets none. One that holds up its streams is emptied like one that is
+ * drained, since it makes every shard stale.
  */
 final class Consumers {
   private final Catalog catalog;
@@ -59,7 +59,10 @@ final class Consumers {
     List<String> staying =
         live.stream().filter(n -> allDraining || !n.draining()).map(NodeRecord::name).toList();
     boolean allSlow = staying.stream().allMatch(roster::isSlow);
-    willing = staying.stream().filter(node -> allSlow || !roster.isSlow(node)).collect(Collectors.toCollection(LinkedHashSet::new));
+    willing =
+        staying.stream()
+            .filter(node -> allSlow || !roster.isSlow(node))
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     rested =
         willing.stream()
             .filter(roster::isSettled)
@@ -79,7 +82,8 @@ final class Consumers {
 
   private boolean isLeaving(String node) {
     return isGone(node)
-        || ((catalog.node(node).draining() || roster.holdsUpStreams(node)) && !willing.contains(node));
+        || ((catalog.node(node).draining() || roster.holdsUpStreams(node))
+            && !willing.contains(node));
   }
 
   private final class Plan {

@@ -13,8 +13,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster's one verdict of which nodes are slow. A slow node loses the lead of the registry and {@code /ready}, and is asked last. {@link Bottlenecks} says when its partitions and primaries follow. This class reads no
- * clock and does no I/O.
+ * The cluster's one verdict of which nodes are slow. A slow node loses the lead of the registry and
+ * {@code /ready}, and is asked last. {@link Bottlenecks} says when its partitions and primaries
+ * follow. This class reads no clock and does no I/O.
  *
  * <ul>
  *   <li>A node is slow if its <em>usual</em> wait is far above the <em>high</em> waits of most

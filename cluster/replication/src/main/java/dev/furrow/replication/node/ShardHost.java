@@ -417,7 +417,7 @@ public final class ShardHost implements Shards, AutoCloseable {
           for (int i = 0; i < pieces.size(); i++) {
             WriteBundles.Piece piece = pieces.get(i);
             if (!receipts.get(i).isDone()) {
-            appendStreamed(piece.shard(), piece.sentInEpoch(), piece.payload(), receipts.get(i));
+              appendStreamed(piece.shard(), piece.sentInEpoch(), piece.payload(), receipts.get(i));
             }
           }
         });

@@ -3,8 +3,6 @@ package dev.furrow.replication.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.util.Map;
-import dev.furrow.registry.Command;
 import dev.furrow.catalog.parse.DefinitionParser;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.core.ErrorCode;
@@ -16,6 +14,7 @@ import dev.furrow.core.rows.LaneMark;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.net.MessageType;
+import dev.furrow.registry.Command;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.simulation.Events;
 import dev.furrow.replication.wal.FaultyDisk.Fault;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -151,10 +151,12 @@ class PackedWritesTest {
         new Command.Apply(DefinitionParser.parse(List.of(new SourceFile("p.yaml", source))), null));
     int table = cluster.catalog().table("payments").id();
     cluster.commit(new Command.ReportPartitions(table, 2));
-    cluster.commit(new Command.AssignPartitions(table, Map.of(0, "old", 1, "old"), Map.of(), Map.of()));
+    cluster.commit(
+        new Command.AssignPartitions(table, Map.of(0, "old", 1, "old"), Map.of(), Map.of()));
     assertThat(moves("old", table, 0, LaneMark.NO_OFFSET, 10)).isTrue();
 
-    cluster.commit(new Command.AssignPartitions(table, Map.of(0, "new", 1, "old"), Map.of(), Map.of()));
+    cluster.commit(
+        new Command.AssignPartitions(table, Map.of(0, "new", 1, "old"), Map.of(), Map.of()));
     warmUp("new", 0);
 
     assertThat(moves("old", table, 0, 10, 20)).as("a late write").isFalse();

@@ -1,8 +1,5 @@
 package dev.furrow.server.kafka;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
-import dev.furrow.timeline.placement.Symptom;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
@@ -35,10 +32,12 @@ import dev.furrow.server.kafka.rejects.RejectRoutes;
 import dev.furrow.server.node.Addresses;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.timeline.Timeline;
+import dev.furrow.timeline.placement.Symptom;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +49,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a reader for each topic of which the registry has assigned this node some partitions. */
 public final class KafkaIngest implements RouteGroup, AutoCloseable {
