@@ -137,7 +137,7 @@ public final class FaultsCommand {
               names = "--kinds",
               split = ",",
               paramLabel = "KIND",
-              description = "Of ${COMPLETION-CANDIDATES}. Default: all up to SPLIT.")
+              description = "Of ${COMPLETION-CANDIDATES}. Default: all up to OVERLOAD.")
           @Nullable List<FaultKind> kinds,
       @Option(
               names = "--archive",

@@ -41,10 +41,19 @@ class GovernanceRunTest {
     assertThat(verdict.faults()).containsKey(RestoreFault.KIND);
     assertThat(verdict.answered())
         .containsKeys(
-            "peek", "fleetingread", "accountread", "monitoredmoves", "restored", "filesearch");
+            "peek", "fleetingread", "accountread", "mirrorread", "monitoredmoves", "restored", "filesearch");
     History forged =
         new History(history.all().stream().map(GovernanceRunTest::withoutRestoredRows).toList());
     assertThat(Checker.check(forged).violations()).containsKey(Promise.RESTORE);
+    History misplaced = new History(history.all().stream().map(GovernanceRunTest::moved).toList());
+    assertThat(Checker.check(misplaced).violations()).containsKey(Promise.CHANGE_FEEDS);
+  }
+
+  /** As if a mirror had stored the database's rows for other entities. */
+  private static Op<?> moved(Op<?> op) {
+    return op.fact() instanceof Fact.MirrorChange change
+        ? op.with(new Fact.MirrorChange(change.entity() ^ 1, change.id(), change.amount()))
+        : op;
   }
 
   /** As if a node had taken a shard that it had only begun to fetch for a whole one. */

@@ -72,6 +72,9 @@ enum WideForgery {
       "P4.*DEEP_RATIO",
       when(scoreOf(Model.DEEP), edit(Fact.Score.class, f -> flipLastBit(f, Feature.DEEP_RATIO)))),
   WRONG_OTHER_ENTITY("P4.*SHOP_TOTAL", misread(Feature.SHOP_TOTAL)),
+  PARTS_OF_AN_OLDER_TICK("P4.*SHOP_TOTAL", WideForgery::acceptShopsRowsEarlier),
+  OLD_SCORES_OF_SEVERAL_ENTITIES(
+      "P4.*a newer instant", when(scoreOf(Model.SEVERAL), later(Fact.Score.class))),
   WRONG_LINK("P4.*OWNERS_TOTAL", misread(Feature.OWNERS_TOTAL)),
   WRONG_EARLIER_VALUE("P4.*EARLIER", misread(Feature.EARLIER)),
   WRONG_SCORE_SET("P2.*another score", edit(Fact.SetRow.class, f -> add(f, "score", 2))),
@@ -214,6 +217,14 @@ enum WideForgery {
 
   private static Op<?> refusal(Op<?> op, Fact asked) {
     return new Op<>(op.start(), op.end(), null, ErrorCode.REFUSED, "no", asked);
+  }
+
+  /** The other entity's part then lacks the last 100 ms before the instant that its score names. */
+  private static Op<?> acceptShopsRowsEarlier(Op<?> op) {
+    Consumer<ObjectNode> edit =
+        f -> f.get("versions").forEach(one -> add(one, "accepted_at", -100 * Times.MILLISECOND));
+    boolean shops = op.fact() instanceof Fact.StoredRows rows && rows.table() == Table.SHOPS;
+    return shops ? edit(Fact.StoredRows.class, edit).apply(op) : op;
   }
 
   private static Op<?> backdateLedger(Op<?> op) {

@@ -2,6 +2,7 @@ package dev.furrow.faults.check;
 
 import static dev.furrow.faults.check.Promise.AVAILABILITY;
 
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Times;
 import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.History;
@@ -17,6 +18,7 @@ import java.util.List;
  */
 public record Availability(List<Long> writePausesMs, long scores, long refusedScores) {
   private static final long LONGEST_WRITE_PAUSE = 3 * Times.SECOND;
+  private static final long AFTER_A_FLOOD = 2 * Times.SECOND;
   private static final Fact REFUSED_SCORE = new Fact.Call("score");
 
   static Availability measure(History history, Findings findings) {
@@ -30,12 +32,7 @@ public record Availability(List<Long> writePausesMs, long scores, long refusedSc
       if (!fault.fact().oneNode()) {
         continue;
       }
-      long pause = longestPause(probes, fault);
-      pauses.add(pause / Times.MILLISECOND);
-      if (pause > LONGEST_WRITE_PAUSE) {
-        findings.add(
-            AVAILABILITY, fault, fault.fact() + " paused writes for " + pauses.getLast() + " ms");
-      }
+      pauses.add(pauseDuring(fault, probes, findings));
       for (Op<?> score : allScores) {
         if (score.overlaps(fault)) {
           scores++;
@@ -47,7 +44,38 @@ public record Availability(List<Long> writePausesMs, long scores, long refusedSc
         }
       }
     }
+    for (Op<Fact.Flood> flood : history.all(Fact.Flood.class)) {
+      pauseDuring(flood, probes, findings);
+      judgeRefusals(flood, history, allScores, findings);
+    }
     return new Availability(pauses.stream().sorted().toList(), scores, refused);
+  }
+
+  /** In milliseconds. */
+  private static long pauseDuring(Op<?> fault, List<Op<Fact.Write>> probes, Findings findings) {
+    long pause = longestPause(probes, fault);
+    long millis = pause / Times.MILLISECOND;
+    if (pause > LONGEST_WRITE_PAUSE) {
+      findings.add(AVAILABILITY, fault, fault.fact() + " paused writes for " + millis + " ms");
+    }
+    return millis;
+  }
+
+  /** A flood's fault goes on for some calm seconds, in which no other strikes. */
+  private static void judgeRefusals(
+      Op<Fact.Flood> flood, History history, List<Op<?>> scores, Findings findings) {
+    for (Op<Fact.Fault> fault : history.all(Fact.Fault.class)) {
+      for (Op<?> score : scores) {
+        if (!fault.overlaps(flood) || !fault.overlaps(score) || score.succeeded()) {
+          continue;
+        }
+        if (score.error() == ErrorCode.STALE) {
+          findings.add(AVAILABILITY, score, "a flood starved the stream: " + score.message());
+        } else if (score.start() > flood.end() + AFTER_A_FLOOD) {
+          findings.add(AVAILABILITY, score, "refused after a flood: " + score.message());
+        }
+      }
+    }
   }
 
   private static boolean isClientScore(Op<?> op) {

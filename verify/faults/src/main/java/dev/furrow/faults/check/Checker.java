@@ -67,7 +67,8 @@ public final class Checker {
     PurgeCheck.run(history, findings);
     ReadersCheck.run(history, findings);
     RetentionCheck.run(history, findings);
-    DeletionCheck.run(history, findings);
+    DeletionCheck.run(history, Promise.VIEW_DELETIONS, findings);
+    MirrorCheck.run(history, findings);
     MonitorCheck.run(history, findings);
     Stream.of(Model.values())
         .filter(Model::moves)
@@ -128,9 +129,9 @@ public final class Checker {
     if (!history.all(Fact.Erasure.class).isEmpty()) {
       essential.addAll(List.of("erasure", "leaverevent", "leaverread"));
     }
+    Availability availability = Availability.measure(history, findings);
     essential.removeAll(answered.keySet());
     essential.forEach(kind -> findings.add(Promise.AVAILABILITY, "no " + kind + " ever succeeded"));
-    Availability availability = Availability.measure(history, findings);
     Coverage reached = Coverage.measure(history, findings);
     return new Verdict(
         findings.counts.isEmpty(),
@@ -157,6 +158,7 @@ public final class Checker {
                       Fact.Audited _,
                       Fact.Evicted _,
                       Fact.Fault _,
+                      Fact.Flood _,
                       Fact.Incident _,
                       Fact.LostNodes _,
                       Fact.Overturned _,

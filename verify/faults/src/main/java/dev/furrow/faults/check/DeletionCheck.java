@@ -14,11 +14,11 @@ import java.util.stream.Stream;
 final class DeletionCheck {
   private DeletionCheck() {}
 
-  static void run(History history, Findings findings) {
+  static void run(History history, Promise promise, Findings findings) {
     history.succeeded(Fact.AccountRead.class).stream()
         .sorted(Comparator.comparingLong(op -> op.fact().instant()))
         .collect(Collectors.groupingBy(op -> op.fact().entity()))
-        .forEach((entity, reads) -> follow(reads, records(history, entity), findings));
+        .forEach((entity, reads) -> follow(reads, records(history, entity), promise, findings));
   }
 
   /** An entity starts as if it had been deleted. */
@@ -32,13 +32,13 @@ final class DeletionCheck {
 
   /** Explains each read by the earliest record that can, which leaves most room for the next. */
   private static void follow(
-      List<Op<Fact.AccountRead>> reads, List<Op<Fact.AccountChange>> records, Findings findings) {
+      List<Op<Fact.AccountRead>> reads, List<Op<Fact.AccountChange>> records, Promise promise, Findings findings) {
     int reached = 0;
     Fact.AccountRead before = reads.getFirst().fact();
     for (Op<Fact.AccountRead> op : reads) {
       Fact.AccountRead read = op.fact();
       if (read.instant() == before.instant() && !Objects.equals(read.amount(), before.amount())) {
-        findings.add(Promise.VIEW_DELETIONS, op, read + " was once " + before.amount());
+        findings.add(promise, op, read + " was once " + before.amount());
       }
       before = read;
       int due = Math.max(reached, lastDue(op, records));
@@ -50,7 +50,7 @@ final class DeletionCheck {
               .orElse(-1);
       if (source < 0) {
         findings.add(
-            Promise.VIEW_DELETIONS,
+            promise,
             op,
             read + " fits no record from " + records.get(due).label() + " on");
       }

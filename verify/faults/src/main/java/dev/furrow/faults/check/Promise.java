@@ -42,6 +42,8 @@ public enum Promise {
   RETENTION,
   /** A deletion from a view's topic takes the entity's value, and no older one comes back. */
   VIEW_DELETIONS,
+  /** A table under {@code format: debezium} follows its database, row by row. */
+  CHANGE_FEEDS,
   /** A monitor rolls each failing version back once, and never a sound one. */
   MONITORS,
   /** An error code means what the docs say: nothing stored, or the caller's own mistake. */

@@ -77,6 +77,31 @@ public sealed interface Fact {
       implements Fact {}
 
   /**
+   * A change in the database that a mirror follows, whether or not its connector saw it.
+   *
+   * @param amount one that no other change has, or null if the row has left this entity
+   */
+  record MirrorChange(int entity, int id, @Nullable Long amount) implements Fact {}
+
+  /**
+   * A read of that database's mirrors.
+   *
+   * @param amounts the source's sum over each id, from 1 on
+   * @param newest the view's amount
+   */
+  record MirrorRead(
+      int entity,
+      boolean fresh,
+      long instant,
+      List<Long> amounts,
+      @Nullable Long newest,
+      boolean degraded)
+      implements Fact {}
+
+  /** For as long as this operation lasts, hundreds of callers asked without a pause. */
+  record Flood() implements Fact {}
+
+  /**
    * A model that only its monitor rolls back, in the end.
    *
    * @param failing the versions that were promoted after {@link #SOUND}, and refuse every request

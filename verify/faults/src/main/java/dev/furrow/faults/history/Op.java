@@ -21,6 +21,10 @@ public record Op<F extends Fact>(
     return error == null;
   }
 
+  public <G extends Fact> Op<G> with(G other) {
+    return new Op<>(start, end, node, error, message, other);
+  }
+
   public boolean overlaps(Op<?> other) {
     return start <= other.end && other.start <= end;
   }

@@ -42,6 +42,10 @@ public enum FaultKind {
   BACKUP,
   /** Four shards split, while a node is killed, frozen or emptied, or all are killed. */
   SPLIT,
+  /** One node runs for only 6% or 25% of the time. */
+  SLOW_NODE,
+  /** Hundreds of callers flood one node, or all. */
+  OVERLOAD,
   /** Needs the right to mount a small file system. */
   FULL_DISK,
   /** Two nodes lose each other, and nobody else. All of the run's traffic goes through proxies. */
@@ -60,6 +64,6 @@ public enum FaultKind {
   // a disk that fills and an absent archive; how much more they catch was not measured. Name them
   // in --kinds before a release.
   public static Set<FaultKind> usual() {
-    return EnumSet.range(KILL, SPLIT);
+    return EnumSet.range(KILL, OVERLOAD);
   }
 }

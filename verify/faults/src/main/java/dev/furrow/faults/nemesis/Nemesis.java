@@ -46,6 +46,7 @@ public final class Nemesis {
       EnumSet.of(
           FaultKind.KILL,
           FaultKind.PAUSE,
+          FaultKind.SLOW_NODE,
           FaultKind.RESTART,
           FaultKind.UPGRADE,
           FaultKind.KILL_TWICE,
@@ -317,6 +318,18 @@ public final class Nemesis {
       }
       case SPLIT -> {
         return split(victim);
+      }
+      case SLOW_NODE -> {
+        int percent = random.nextBoolean() ? 6 : 25;
+        Throttle.run(cluster.process(victim), percent, Duration.ofSeconds(random.nextInt(8, 16)));
+        return ", at " + percent + "%";
+      }
+      case OVERLOAD -> {
+        boolean all = random.nextBoolean();
+        List<String> urls = all ? cluster.urls() : List.of(cluster.node(victim).url());
+        workload.flood(urls, Duration.ofSeconds(random.nextInt(6, 10)));
+        sleepMillis(5000, 5001);
+        return all ? " and all others" : "";
       }
       case CUT_LINK -> {
         String other = anyNodeBut(victim);

@@ -11,6 +11,7 @@ import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Feature;
 import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Op;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -144,6 +145,18 @@ final class Lookups {
       score(model, entity, session.someInstant(random, readyAt), false, route);
     } else {
       score(earlier.model(), earlier.entity(), earlier.instant(), false, route);
+    }
+  }
+
+  /** A fresh score, or now and then a read of all features, past the client's routing. */
+  void askOnly(URI node, RandomGenerator random) {
+    int entity = random.nextInt(Session.ENTITIES);
+    UnaryOperator<Request> route = it -> it.onlyTo(node).withTimeout(Session.ONE_NODE_TIMEOUT);
+    if (random.nextInt(10) == 0) {
+      read(entity, 0, 0, 0, route);
+    } else {
+      boolean several = session.wide && random.nextBoolean();
+      score(several ? Model.SEVERAL : Session.pick(models, random), entity, 0, false, route);
     }
   }
 

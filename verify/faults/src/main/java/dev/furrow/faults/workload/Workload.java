@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -31,6 +32,7 @@ public final class Workload implements AutoCloseable {
   private static final Duration BETWEEN_DELIVERIES = Duration.ofSeconds(9);
 
   private static final int BALLAST_WRITES_PER_SECOND = 5;
+  private static final int FLOODING_CALLERS = 600;
   private static final int LAST_TALLIES = 100;
   private static final int LONGEST_NAP_MILLIS = 500;
   private static final int FREQUENT_MILLIS = 2000;
@@ -209,6 +211,7 @@ public final class Workload implements AutoCloseable {
     all.add(new Expiries(session));
     if (brokers != null) {
       all.add(new Deletions(session, brokers));
+      all.add(new Mirrors(session, brokers));
     }
     all.add(new Monitors(session));
     return all;
@@ -290,6 +293,28 @@ public final class Workload implements AutoCloseable {
   private void deliverLate(RandomGenerator random) {
     batches.deliver(random);
     Waiting.until(() -> stopping, BETWEEN_DELIVERIES);
+  }
+
+  /**
+   * Has hundreds of callers score and read straight on some nodes, and at once again if they are
+   * refused. Their answers are judged as all others are.
+   */
+  public void flood(List<String> urls, Duration length) {
+    long start = session.recorder.now();
+    long end = start + length.toNanos() / 1000;
+    Runnable caller =
+        () -> {
+          RandomGenerator own = ThreadLocalRandom.current();
+          while (session.recorder.now() < end) {
+            lookups.askOnly(URI.create(Session.pick(urls, own)), own);
+          }
+        };
+    try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < FLOODING_CALLERS; i++) {
+        callers.execute(() -> guarded(caller));
+      }
+    }
+    session.recorder.add(start, new Fact.Flood());
   }
 
   public void startRollbackStorm() {
