@@ -41,7 +41,13 @@ class GovernanceRunTest {
     assertThat(verdict.faults()).containsKey(RestoreFault.KIND);
     assertThat(verdict.answered())
         .containsKeys(
-            "peek", "fleetingread", "accountread", "mirrorread", "monitoredmoves", "restored", "filesearch");
+            "peek",
+            "fleetingread",
+            "accountread",
+            "mirrorread",
+            "monitoredmoves",
+            "restored",
+            "filesearch");
     History forged =
         new History(history.all().stream().map(GovernanceRunTest::withoutRestoredRows).toList());
     assertThat(Checker.check(forged).violations()).containsKey(Promise.RESTORE);

@@ -32,7 +32,10 @@ final class DeletionCheck {
 
   /** Explains each read by the earliest record that can, which leaves most room for the next. */
   private static void follow(
-      List<Op<Fact.AccountRead>> reads, List<Op<Fact.AccountChange>> records, Promise promise, Findings findings) {
+      List<Op<Fact.AccountRead>> reads,
+      List<Op<Fact.AccountChange>> records,
+      Promise promise,
+      Findings findings) {
     int reached = 0;
     Fact.AccountRead before = reads.getFirst().fact();
     for (Op<Fact.AccountRead> op : reads) {
@@ -50,9 +53,7 @@ final class DeletionCheck {
               .orElse(-1);
       if (source < 0) {
         findings.add(
-            promise,
-            op,
-            read + " fits no record from " + records.get(due).label() + " on");
+            promise, op, read + " fits no record from " + records.get(due).label() + " on");
       }
       reached = Math.max(reached, source);
     }
