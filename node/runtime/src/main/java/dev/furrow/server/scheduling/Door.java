@@ -38,6 +38,7 @@ final class Door {
   final Waits forDisk = new Waits();
   private final Waits forLoop = new Waits();
   private final Governor governor;
+  private final Overload overload;
 
   /** When the loop will have rested enough for the work that it has done. */
   private long restedAt;
@@ -47,9 +48,8 @@ final class Door {
   Door(Governor governor, long now) {
     this.governor = governor;
     window = new DoorWindow(now);
-    queue =
-        new FairQueue(
-            MOST_ON_DISK_OF_A_TEAM, new Overload(governor::isShortOfCpu, window::isNarrowed));
+    overload = new Overload(governor::isShortOfCpu, window::isNarrowed);
+    queue = new FairQueue(MOST_ON_DISK_OF_A_TEAM, overload);
     restedAt = now;
     reportedAt = now;
   }
@@ -75,8 +75,9 @@ final class Door {
 
   /** Tells the governor of the time since the last report, given the loop's part of it. */
   void report(CoreTimes ofLoop, long now) {
-    governor.noteWaits(
-        forLoop, forDisk, (double) (ofLoop.ran() + ofLoop.waited()) / (now - reportedAt));
+    double busy = (double) (ofLoop.ran() + ofLoop.waited()) / Math.max(1, now - reportedAt);
+    overload.noteBusy(busy, now - reportedAt);
+    governor.noteWaits(forLoop, forDisk, busy);
     reportedAt = now;
     governor.noteLoop(ofLoop.ran(), ofLoop.waited(), now);
   }

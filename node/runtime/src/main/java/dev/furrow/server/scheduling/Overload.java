@@ -61,6 +61,12 @@ final class Overload {
   /** The clients' default. A caller that waits longer would rather be late than refused. */
   private static final long USUAL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** A thread that is usually this busy takes many times a stall's length to make up for it. */
+  private static final double SATURATED = 0.85;
+
+  private static final double EASY = 0.6;
+  private static final double USUAL_OVER_NANOS = Duration.ofMillis(600).toNanos();
+
   private final BooleanSupplier isShortOfCpu;
   private final BooleanSupplier isHeldBack;
   private final Lately goesOn = new Lately(GOES_ON_NANOS);
@@ -68,6 +74,8 @@ final class Overload {
   private long clearAt;
   private long joinedAt;
   private long joinedSinceClear;
+  private long joinedSinceEasy;
+  private double usuallyBusy;
 
   private long trendBeganAt;
   private int lengthBefore;
@@ -102,14 +110,21 @@ final class Overload {
     }
     joinedAt = now;
     joinedSinceClear++;
+    joinedSinceEasy++;
     joinedInTrend++;
+  }
+
+  /** For a span of time, the queue's one thread has had a core or wanted one for that part of it. */
+  void noteBusy(double part, long spanNanos) {
+    usuallyBusy = part + (usuallyBusy - part) * Math.exp(-spanNanos / USUAL_OVER_NANOS);
+    joinedSinceEasy = part < EASY ? 0 : joinedSinceEasy;
   }
 
   /** What a queue of so many, with that as its oldest, has come to. */
   State judge(int length, FairQueue.Job oldest, long now) {
     long waited = now - oldest.since();
     boolean isWary = wary.holdsAt(now);
-    boolean isKnown = goesOn.holdsAt(now) || (isWary && isHeldBack.getAsBoolean());
+    boolean isKnown = goesOn.holdsAt(now) || (isWary && (usuallyBusy > SATURATED || isHeldBack.getAsBoolean()));
     if (isKnown
         ? waited < CLEAR_NANOS
         : (length < FEW_JOBS / 2 && !isWary) || waited < BEARABLE_WAIT.toNanos() / 4) {
@@ -131,6 +146,9 @@ final class Overload {
     // A burst that trickles through a client's few connections must not pass for overload.
     if ((isWary || joinedSinceClear > SMALL_BURST)
         && (stood > patienceFor(timeout) || (grows && growingFor >= TRENDS_OF_GROWTH))) {
+      return State.OVERLOADED;
+    }
+    if (grows && usuallyBusy > SATURATED && joinedSinceEasy > SMALL_BURST && length >= 2 * FEW_JOBS) {
       return State.OVERLOADED;
     }
     boolean canWait =

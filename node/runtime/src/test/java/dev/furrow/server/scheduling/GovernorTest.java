@@ -28,8 +28,7 @@ class GovernorTest {
     cluster.run(ofMillis(600));
     Tally onset = all.takeTally();
     assertThat(onset.refused).isPositive();
-    assertThat(onset.latencies.longStream().filter(nanos -> nanos > 25 * MS))
-        .hasSizeLessThan(onset.answered() / 10);
+    assertThat(onset.late()).isLessThan(0.1);
     cluster.run(ofSeconds(4));
     Tally during = all.takeTally();
     assertThat(during.answered()).isGreaterThan(4 * CAPACITY * 9 / 10);
@@ -58,6 +57,25 @@ class GovernorTest {
       cluster.run(ofMillis(300));
       assertThat(all.takeTally().p99Millis()).isLessThan(25);
     }
+  }
+
+  /** Each stall's backlog would take ten times as long to work off, and all of it would be late. */
+  @Test
+  void aClusterThatIsAlmostFullRefusesWhatStallsLeaveBehind() {
+    SimulatedCluster cluster = new SimulatedCluster(11);
+    Callers all = cluster.add("team", 60, 0.92 * CAPACITY);
+
+    for (int stall = 0; stall < 12; stall++) {
+      if (stall == 4) {
+        all.takeTally();
+      }
+      cluster.run(ofMillis(700));
+      cluster.nodes.forEach(node -> node.pausedUntil = cluster.now + 40 * MS);
+    }
+
+    Tally tally = all.takeTally();
+    assertThat(tally.late()).isLessThan(0.03);
+    assertThat(tally.refused).isLessThan(tally.answered() / 10);
   }
 
   @ParameterizedTest

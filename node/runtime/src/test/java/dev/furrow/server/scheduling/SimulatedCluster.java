@@ -38,6 +38,11 @@ final class SimulatedCluster {
       return latencies.size();
     }
 
+    /** The part of the answers that took over 25 ms. */
+    double late() {
+      return (double) latencies.longStream().filter(nanos -> nanos > 25 * MS).count() / answered();
+    }
+
     long p99Millis() {
       return latencies.longStream().sorted().toArray()[latencies.size() * 99 / 100] / MS;
     }
@@ -128,7 +133,8 @@ final class SimulatedCluster {
       }
       if (now % Governor.REVIEW_NANOS == 0) {
         // A real node's other threads and the kernel take some of the core too.
-        door.report(new CoreTimes(ran, waited + (ran + waited > 90 * MS ? ran / 2 : 0)), now);
+        long taken = ran + waited > 80 * MS ? ran / 3 : 0;
+        door.report(new CoreTimes(ran - taken, waited + taken), now);
         ran = waited = 0;
       }
       boolean loopHasWork = job != null || !sockets.isEmpty() || !door.queue.isEmpty();
