@@ -51,7 +51,10 @@ final class CacheLimit implements AutoCloseable {
   /** Empty where no such cgroup can be made. Pages that are cached already stay outside it. */
   static Optional<CacheLimit> on(long pid, long bytes) {
     try {
-      return Optional.of(new CacheLimit(Cgroup.around(pid, "memory"), bytes));
+      Cgroup group = Cgroup.around(pid, "memory");
+      // If the trimmer loses its core while the limit is down, a node that grows must only wait.
+      Files.writeString(group.file("memory.oom_control"), "1");
+      return Optional.of(new CacheLimit(group, bytes));
     } catch (IOException e) {
       return Optional.empty();
     }
