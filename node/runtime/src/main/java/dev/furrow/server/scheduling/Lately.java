@@ -15,6 +15,10 @@ final class Lately {
     at = now;
   }
 
+  void forget() {
+    ever = false;
+  }
+
   boolean holdsAt(long now) {
     return ever && now - at < spanNanos;
   }

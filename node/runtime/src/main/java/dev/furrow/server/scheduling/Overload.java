@@ -47,7 +47,7 @@ final class Overload {
   private static final long WARY_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** While it goes on, a queue that was clear this recently may have met only a short stall. */
-  private static final long STALL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long STALL_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final long CLEAR_NANOS = Duration.ofMillis(2).toNanos();
   private static final long TREND_NANOS = Duration.ofMillis(75).toNanos();
@@ -76,6 +76,7 @@ final class Overload {
   private long joinedSinceClear;
   private long joinedSinceEasy;
   private double usuallyBusy;
+  private boolean wasEasy;
 
   private long trendBeganAt;
   private int lengthBefore;
@@ -114,17 +115,28 @@ final class Overload {
     joinedInTrend++;
   }
 
-  /** For a span of time, the queue's one thread has had a core or wanted one for that part of it. */
+  /**
+   * For a span of time, the queue's one thread has had a core or wanted one for that part of it.
+   */
   void noteBusy(double part, long spanNanos) {
     usuallyBusy = part + (usuallyBusy - part) * Math.exp(-spanNanos / USUAL_OVER_NANOS);
-    joinedSinceEasy = part < EASY ? 0 : joinedSinceEasy;
+    boolean isEasy = part < EASY;
+    if (isEasy) {
+      joinedSinceEasy = 0;
+    }
+    // Otherwise a node that stalls every second would go on refusing at any load.
+    if (isEasy && wasEasy && !isHeldBack.getAsBoolean()) {
+      wary.forget();
+    }
+    wasEasy = isEasy;
   }
 
   /** What a queue of so many, with that as its oldest, has come to. */
   State judge(int length, FairQueue.Job oldest, long now) {
     long waited = now - oldest.since();
     boolean isWary = wary.holdsAt(now);
-    boolean isKnown = goesOn.holdsAt(now) || (isWary && (usuallyBusy > SATURATED || isHeldBack.getAsBoolean()));
+    boolean isKnown =
+        goesOn.holdsAt(now) || (isWary && (usuallyBusy > SATURATED || isHeldBack.getAsBoolean()));
     if (isKnown
         ? waited < CLEAR_NANOS
         : (length < FEW_JOBS / 2 && !isWary) || waited < BEARABLE_WAIT.toNanos() / 4) {
@@ -148,7 +160,10 @@ final class Overload {
         && (stood > patienceFor(timeout) || (grows && growingFor >= TRENDS_OF_GROWTH))) {
       return State.OVERLOADED;
     }
-    if (grows && usuallyBusy > SATURATED && joinedSinceEasy > SMALL_BURST && length >= 2 * FEW_JOBS) {
+    if (grows
+        && usuallyBusy > SATURATED
+        && joinedSinceEasy > SMALL_BURST
+        && length >= 2 * FEW_JOBS) {
       return State.OVERLOADED;
     }
     boolean canWait =

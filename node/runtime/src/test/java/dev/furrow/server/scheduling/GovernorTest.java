@@ -78,6 +78,26 @@ class GovernorTest {
     assertThat(tally.refused).isLessThan(tally.answered() / 10);
   }
 
+  @Test
+  void stallsAtOrdinaryLoadDoNotKeepAnOverloadAlive() {
+    SimulatedCluster cluster = new SimulatedCluster(12);
+    Callers all = cluster.add("team", 60, 1.5 * CAPACITY);
+    cluster.run(ofSeconds(1));
+    all.rate = 0.3 * CAPACITY;
+    cluster.run(ofMillis(500));
+    all.takeTally();
+
+    for (int stall = 0; stall < 4; stall++) {
+      for (int step = 0; step < 30; step++) {
+        cluster.nodes.forEach(node -> node.crowdedUntil = cluster.now + 8 * MS);
+        cluster.run(ofMillis(10));
+      }
+      cluster.run(ofMillis(700));
+    }
+
+    assertThat(all.takeTally().refused).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 60})
   void pausesAndBurstsAtOrdinaryLoadLoseNoRequest(int teams) {

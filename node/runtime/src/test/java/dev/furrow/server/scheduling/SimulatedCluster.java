@@ -115,6 +115,10 @@ final class SimulatedCluster {
     double streamNeeds;
 
     long pausedUntil;
+
+    /** Until then other threads have the core. */
+    long crowdedUntil;
+
     private long unread;
     private FairQueue.Job job;
     private long jobBeganAt;
@@ -138,7 +142,7 @@ final class SimulatedCluster {
         ran = waited = 0;
       }
       boolean loopHasWork = job != null || !sockets.isEmpty() || !door.queue.isEmpty();
-      if (upkeep.takesStep(loopHasWork) || bulk.takesStep(loopHasWork)) {
+      if (now < crowdedUntil || upkeep.takesStep(loopHasWork) || bulk.takesStep(loopHasWork)) {
         waited += loopHasWork ? STEP : 0;
         return;
       }
