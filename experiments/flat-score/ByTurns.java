@@ -90,8 +90,13 @@ public class ByTurns {
         allocated[build] += THREAD.getCurrentThreadAllocatedBytes();
       }
     }
+    // A question is left out if the thread lost its core during any build's answer.
+    int[] kept =
+        IntStream.range(0, count)
+            .filter(i -> Stream.of(nanos).allMatch(of -> LongStream.of(of[i]).sum() < 500_000))
+            .toArray();
     for (int build = 0; build < builds.size(); build++) {
-      double[] means = {mean(nanos[build], 0), mean(nanos[build], 1), mean(nanos[build], 2)};
+      double[] means = {mean(nanos[build], kept, 0), mean(nanos[build], kept, 1), mean(nanos[build], kept, 2)};
       System.out.printf(
           "%s, build %d: prefetch %.1f, read %.1f, model %.1f, all %.1f us; %.2f device reads, %d B of garbage%n",
           kind, build, means[0], means[1], means[2], DoubleStream.of(means).sum(),
@@ -102,9 +107,8 @@ public class ByTurns {
     }
   }
 
-  /** Without the slowest 0.5%, which a virtual machine's pauses would decide. */
-  static double mean(long[][] nanos, int step) {
-    return Stream.of(nanos).mapToLong(steps -> steps[step]).sorted().limit(nanos.length * 199L / 200).average().orElse(0) / 1e3;
+  static double mean(long[][] nanos, int[] kept, int step) {
+    return IntStream.of(kept).mapToLong(i -> nanos[i][step]).average().orElse(0) / 1e3;
   }
 
   static void doOtherWork() {
