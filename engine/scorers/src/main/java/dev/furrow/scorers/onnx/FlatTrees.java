@@ -5,8 +5,8 @@ import java.util.Arrays;
 /**
  * Decision trees in one array, walked without a branch. A node with many models finds their trees
  * out of the processor's caches, so all trees go down a level at a time and their misses overlap.
- * The array has the roots, and then each level of every tree, so a score sweeps it once, and the
- * processor can fetch ahead.
+ * The array has the roots, and then the next three levels of every tree, which a score sweeps. Below
+ * those, each node's next three levels lie together, in about two cache lines.
  *
  * <p>A node is a long: a limit, the place of the first of its two children, and the slot of the row
  * to compare. The second child is taken if the slot is above the limit. A leaf has its weight for a
@@ -17,6 +17,8 @@ final class FlatTrees {
 
   /** It is below every limit. */
   private static final int SLOT_OF_LEAVES = 0;
+
+  private static final int LEVELS_TOGETHER = 3;
 
   private final long[] nodes;
 
@@ -37,6 +39,11 @@ final class FlatTrees {
 
   static boolean canHold(int size, int width) {
     return size <= 1L << (Integer.SIZE - slotBits(width));
+  }
+
+  /** Whether a node's children lie apart from it, and not just after its own level. */
+  static boolean hasDistantChildren(int depth) {
+    return depth < LEVELS_TOGETHER || depth % LEVELS_TOGETHER == 0;
   }
 
   void setLeaf(int place, float weight) {
@@ -72,14 +79,15 @@ final class FlatTrees {
   /** The weights of the row's leaves in the order of their trees, and then the base. */
   double sum(double[] row, float base) {
     int[] slots = slotsOf(row);
-    long[] reached = Arrays.copyOf(nodes, trees);
-    boolean hasBranches;
-    do {
-      hasBranches = descend(row, slots, reached);
-    } while (hasBranches);
+    int[] places = new int[trees];
+    Arrays.setAll(places, tree -> tree);
+    while (hasBranch(places)) {
+      descend(row, slots, places);
+    }
     float ofFloats = 0;
     double ofDoubles = 0;
-    for (long leaf : reached) {
+    for (int place : places) {
+      long leaf = nodes[place];
       float weight = Float.intBitsToFloat((int) (leaf >> Integer.SIZE));
       ofFloats += weight;
       ofDoubles += weight;
@@ -87,21 +95,27 @@ final class FlatTrees {
     return exactLimits.length == 0 ? (double) (ofFloats + base) : ofDoubles + base;
   }
 
-  /** Goes down one level. Returns whether any tree has yet to reach a leaf. */
-  private boolean descend(double[] row, int[] slots, long[] reached) {
+  /** It is the first to read these nodes. The loop is short, so that many misses overlap. */
+  private boolean hasBranch(int[] places) {
     long all = 0;
-    for (int tree = 0; tree < reached.length; tree++) {
-      long node = reached[tree];
+    for (int place : places) {
+      all |= nodes[place];
+    }
+    return (all & ((1L << slotBits) - 1)) != SLOT_OF_LEAVES;
+  }
+
+  /** Goes down one level. */
+  private void descend(double[] row, int[] slots, int[] places) {
+    for (int tree = 0; tree < places.length; tree++) {
+      long node = nodes[places[tree]];
       int slot = (int) node & (slots.length - 1);
       int child = (int) node >>> slotBits;
       long margin = (node >> Integer.SIZE) - slots[slot];
       if (exactLimits.length > 0 && margin == 0 && row[(slot - 1) / 2] > exactLimits[child]) {
         margin = -1;
       }
-      reached[tree] = nodes[child + (int) (margin >>> (Long.SIZE - 1))];
-      all |= reached[tree];
+      places[tree] = child + (int) (margin >>> (Long.SIZE - 1));
     }
-    return (all & (slots.length - 1)) != SLOT_OF_LEAVES;
   }
 
   private int[] slotsOf(double[] row) {

@@ -128,27 +128,53 @@ final class TreeTable {
   }
 
   private @Nullable FlatTrees layOut(FlatTrees flat) {
-    int[] rowAt = Arrays.copyOf(roots, rows.length);
-    BitSet reached = new BitSet();
-    IntStream.of(roots).forEach(reached::set);
-    long steps = 0;
-    for (int place = 0, levelEnd = 0, end = roots.length; place < end; place++) {
-      if (place == levelEnd) {
-        levelEnd = end;
-        steps += roots.length;
+    Placing placing = new Placing(flat);
+    for (int top = 0; top < placing.end; top++) {
+      if (FlatTrees.hasDistantChildren(placing.depths[top]) && !placing.placeBelow(top)) {
+        return null;
       }
+    }
+    long levels = 1L + IntStream.of(placing.depths).max().orElse(0);
+    return levels * roots.length <= MOST_STEPS ? flat : null;
+  }
+
+  /** The rows that have a place among the flat trees so far. */
+  private final class Placing {
+    private final FlatTrees flat;
+    private final int[] rowAt = Arrays.copyOf(roots, rows.length);
+    private final int[] depths = new int[rows.length];
+    private final BitSet reached = new BitSet();
+    private int end = roots.length;
+
+    Placing(FlatTrees flat) {
+      this.flat = flat;
+      IntStream.of(roots).forEach(reached::set);
+    }
+
+    /** Places the next levels under a node together. Returns false if they are no tree. */
+    boolean placeBelow(int top) {
+      int place = end;
+      boolean isTree = placeChildren(top);
+      for (; isTree && place < end; place++) {
+        isTree = FlatTrees.hasDistantChildren(depths[place]) || placeChildren(place);
+      }
+      return isTree;
+    }
+
+    private boolean placeChildren(int place) {
       int row = rowAt[place];
       put(row, flat, place, end);
       for (int id : childrenOf(row)) {
         int child = rowOf(trees[row], id);
         if (child < 0 || reached.get(child)) {
-          return null;
+          return false;
         }
         reached.set(child);
+        depths[end] = depths[place] + 1;
         rowAt[end++] = child;
       }
+      return true;
     }
-    return steps <= MOST_STEPS ? flat : null;
   }
 
   private void put(int row, FlatTrees flat, int place, int firstChild) {
