@@ -254,18 +254,18 @@ public abstract sealed class Columns permits Rows, PackedRows, PackedColumns {
   }
 
   /** The first row in {@code [from, to)} whose time is at least {@code time}, or {@code to}. */
-  public final int firstRowFrom(long time, int from, int to) {
-    int low = from;
-    int high = to;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (cell(TIME, middle) < time) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+  public int firstRowFrom(long time, int from, int to) {
+    int before = from - 1;
+    for (int step = Integer.highestOneBit(to - from); step > 0; step >>= 1) {
+      before += step & (int) less(cell(TIME, Math.min(before + step, to - 1)), time);
     }
-    return low;
+    return Math.min(before + 1, to);
+  }
+
+  /** -1 if {@code a < b}, else 0, without the branch that data would make unpredictable. */
+  public static long less(long a, long b) {
+    long difference = a - b;
+    return (difference ^ ((a ^ b) & (difference ^ a))) >> 63;
   }
 
   /** The bits of a word of a row bitmap that stand for existing rows. */

@@ -36,8 +36,9 @@ public final class PackedRows extends Columns {
   private int width;
   private int size;
 
-  /** That of the last row to arrive, or 0 for a part, whose rows have to be looked at. */
-  private long maxAccepted;
+  // Of the whole's last row to arrive.
+  private int lastEntry;
+  private long lastTime;
 
   /** Where each span of rows with one layout ends. It is empty until that is worked out. */
   private final IntArrayList spanEnds = new IntArrayList();
@@ -80,18 +81,19 @@ public final class PackedRows extends Columns {
   public void place(int start, RowLayout layout, int firstRow, int count) {
     byte[] bytes = ownBytes.bytes();
     RowLayout.Cell time = layout.cell(TIME);
-    RowLayout.Cell kind = layout.cell(KIND);
     RowLayout.Cell presence = layout.cell(width);
-    long kinds = 0;
     long somewhere = 0;
     long all = -1;
     for (int row = firstRow, at = start; row < firstRow + count; row++, at += layout.rowBytes()) {
       entries[row] = at << NUMBER_BITS | layout.number();
       times[row] = time.of(bytes, at);
-      kinds |= kind.of(bytes, at);
       long present = presence.of(bytes, at);
       somewhere |= present;
       all &= present;
+    }
+    long kinds = 0;
+    for (int row = layout.isConstant(KIND) ? 0 : count - 1; row >= 0; row--) {
+      kinds |= layout.cell(bytes, start + row * layout.rowBytes(), KIND);
     }
     flags |= BlockHeader.flagsOf(kinds, somewhere);
     everywhere &= all;
@@ -114,8 +116,8 @@ public final class PackedRows extends Columns {
 
   /** Call it once all rows are in place, in order of arrival. They are nearly sorted already. */
   public void sort() {
-    maxAccepted = cell(ACCEPTED, size - 1);
-
+    lastEntry = entries[size - 1];
+    lastTime = times[size - 1];
     for (int row = 1; row < size; row++) {
       if (times[row] <= times[row - 1]) {
         insert(row);
@@ -125,10 +127,10 @@ public final class PackedRows extends Columns {
 
   private void insert(int row) {
     long time = times[row];
-    int low = 0;
-    for (int high = row; low < high; ) {
+    int low = firstRowFrom(time, 0, row);
+    for (int high = times[low] == time ? row : low; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (times[middle] < time || (times[middle] == time && compareIds(middle, this, row) <= 0)) {
+      if (times[middle] == time && compareIds(middle, this, row) <= 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -156,7 +158,6 @@ public final class PackedRows extends Columns {
 
   private void forgetRows() {
     size = 0;
-    maxAccepted = 0;
     spanEnds.clear();
   }
 
@@ -167,25 +168,36 @@ public final class PackedRows extends Columns {
     size += to - from;
   }
 
-  /** Like {@link BlockHeader#describe}, for all its rows. */
+  /** Like {@link BlockHeader#describe}, for all its rows. A part has the flags of the whole. */
   public void describe(BlockHeader header, long loadId) {
     header.loadId = loadId;
     header.rows = size;
     header.minTime = times[0];
     header.maxTime = times[size - 1];
-    header.maxAccepted = maxAccepted;
-    for (int row = maxAccepted == 0 ? unpackDistinct(ACCEPTED) - 1 : -1; row >= 0; row--) {
-      header.maxAccepted = Math.max(header.maxAccepted, scratch[row]);
-    }
-    header.flags = maxAccepted != 0 || whole.flags == 0 ? whole.flags : findFlags();
+    header.maxAccepted = maxAccepted();
+    header.flags = whole.flags;
   }
 
-  private int findFlags() {
-    int found = BlockHeader.flagsOf(union(KIND), union(width));
-    for (int row = nextTie(0, size); row < size; row = nextTie(row, size)) {
-      found |= sameIdentity(row - 1, row) ? BlockHeader.REPEATS : 0;
+  private long maxAccepted() {
+    for (int row = size - 1; row >= 0 && times[row] >= whole.lastTime; row--) {
+      if (entries[row] == whole.lastEntry) {
+        return cell(ACCEPTED, row);
+      }
     }
-    return found;
+    long greatest = Long.MIN_VALUE;
+    for (int row = 0; row < size; row++) {
+      greatest = Math.max(greatest, cell(ACCEPTED, row));
+    }
+    return greatest;
+  }
+
+  @Override
+  public int firstRowFrom(long time, int from, int to) {
+    int before = from - 1;
+    for (int step = Integer.highestOneBit(to - from); step > 0; step >>= 1) {
+      before += step & (int) less(times[Math.min(before + step, to - 1)], time);
+    }
+    return Math.min(before + 1, to);
   }
 
   @Override
@@ -201,13 +213,6 @@ public final class PackedRows extends Columns {
     return times[row] == times[other] && compareIds(row, this, other) == 0;
   }
 
-  private long union(int column) {
-    long bits = 0;
-    for (int row = unpackDistinct(column) - 1; row >= 0; row--) {
-      bits |= scratch[row];
-    }
-    return bits;
-  }
 
   /** Puts enough cells into the scratch to show all of a column's values, and counts them. */
   private int unpackDistinct(int column) {

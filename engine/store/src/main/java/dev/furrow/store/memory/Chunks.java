@@ -154,22 +154,20 @@ final class Chunks {
   int gather(long head, PackedRows rows) {
     RowLayout[] known = layouts;
     rows.reset(known, width, EntityHead.rows(head));
-    // The sum is used so that the loads are kept, but seldom stored, since readers share the field.
-    if (EntityHead.rows(head) > EntityHead.used(head) && touchAll(head, known) == Long.MIN_VALUE) {
-      prefetched = 0;
-    }
+    int end = touchAll(head, known);
+    rows.claim(end);
     long rest = head;
     while (EntityHead.rows(rest) > 0) {
-      long chunk = rest;
-      rest = before(chunk);
-
-      int used = EntityHead.used(chunk);
-      copy(
-          firstRowOf(chunk),
-          known[EntityHead.layout(chunk)],
-          EntityHead.rows(chunk) - used,
-          used,
-          rows);
+      // Chunks of one layout are placed together, in one long loop.
+      RowLayout layout = known[EntityHead.layout(rest)];
+      int lastRow = EntityHead.rows(rest);
+      do {
+        int length = EntityHead.used(rest) * layout.rowBytes();
+        end -= length;
+        NativeMemory.read(firstRowOf(rest), rows.array(), end, length);
+        rest = before(rest);
+      } while (EntityHead.rows(rest) > 0 && EntityHead.layout(rest) == layout.number());
+      rows.place(end, layout, EntityHead.rows(rest), lastRow - EntityHead.rows(rest));
     }
     if (EntityHead.hasText(head)) {
       copyTexts(rows);
@@ -219,9 +217,13 @@ final class Chunks {
     rows.place(start, layout, firstRow, count);
   }
 
-  /** Each link is a cache miss. The next, and the rest of its chunk, come meanwhile. */
-  private long touchAll(long head, RowLayout[] known) {
+  /**
+   * Returns the size of a head's rows. Each link is a cache miss. The next, and the rest of its
+   * chunk, come meanwhile.
+   */
+  private int touchAll(long head, RowLayout[] known) {
     long touched = 0;
+    int bytes = 0;
     for (long rest = head; EntityHead.rows(rest) > 0; ) {
       long chunk = slabs.locate(EntityHead.address(rest));
       int length = EntityHead.used(rest) * known[EntityHead.layout(rest)].rowBytes();
@@ -233,8 +235,13 @@ final class Chunks {
       for (int at = length & -Long.BYTES; at > 0; at -= CACHE_LINE) {
         touched += NativeMemory.word(chunk + at);
       }
+      bytes += length;
     }
-    return touched;
+    // The sum is used so that the loads are kept, but seldom stored, since readers share the field.
+    if (touched == Long.MIN_VALUE) {
+      prefetched = 0;
+    }
+    return bytes;
   }
 
   /** Replaces heads with those before them. The loops are short, so their cache misses overlap. */
