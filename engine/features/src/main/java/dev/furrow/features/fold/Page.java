@@ -18,7 +18,8 @@ final class Page {
   /** So many words end within the 4,096 bytes that a group's 12 bits can point to. */
   static final int MAX_WORDS = 480;
 
-  private static final int GROUP = 8;
+  private static final int GROUP_BITS = 3;
+  private static final int GROUP = 1 << GROUP_BITS;
 
   private final Buffer tail = new Buffer();
   private final Buffer whole = new Buffer();
@@ -73,7 +74,7 @@ final class Page {
     int group = (int) Buffer.longAt(bytes, groupAt(page, index)) & 0xFFFF;
     int width = group & 0xF;
     int at = page + (group >>> 4) + (index & (GROUP - 1)) * width;
-    return Buffer.longAt(bytes, at) & Buffer.lowBits(Byte.SIZE * width);
+    return Buffer.lowBytesAt(bytes, at, width);
   }
 
   static int tailAt(byte[] bytes, int page) {
@@ -81,7 +82,7 @@ final class Page {
   }
 
   private static int groupAt(int page, int index) {
-    return page + Integer.BYTES + Short.BYTES * (index / GROUP);
+    return page + Integer.BYTES + Short.BYTES * (index >>> GROUP_BITS);
   }
 
   static void saveText(String text, Buffer tail) {

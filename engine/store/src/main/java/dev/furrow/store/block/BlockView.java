@@ -336,7 +336,7 @@ public final class BlockView extends BlockHeader implements Block {
 
   @Override
   public long time(int row) {
-    return columns().cell(Columns.TIME, row);
+    return rows == 1 ? minTime : columns().cell(Columns.TIME, row);
   }
 
   @Override
@@ -358,7 +358,11 @@ public final class BlockView extends BlockHeader implements Block {
 
   @Override
   public void row(int row, int[] fields, int[] places, long[] values, byte[] nulls) {
-    columns().copyRow(row, fields, places, values, nulls);
+    if (rows == 1 && array != null && !isFormat1) {
+      OnlyRow.copy(array, (int) offset, fields, places, values, nulls);
+    } else {
+      columns().copyRow(row, fields, places, values, nulls);
+    }
   }
 
   @Override

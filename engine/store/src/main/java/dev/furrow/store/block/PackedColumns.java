@@ -137,10 +137,9 @@ public final class PackedColumns extends Columns {
     setConstant(ACCEPTED, header.maxAccepted, 0);
     int at = nibbles + nibbleBytes(width);
     for (int column = KIND; column < width; column++) {
-      int nibble = (body[nibbles + ((column - KIND) >>> 1)] >> (4 * (column & 1))) & NO_CELL;
-      int absent = (nibble + 1) >>> 4;
-      int length = nibble & (absent - 1);
-      setConstant(column, valueAt(at, length), absent * ALL_ABSENT);
+      int nibble = OnlyRow.nibbleOf(column, body, nibbles);
+      int length = OnlyRow.lengthOf(nibble);
+      setConstant(column, valueAt(at, length), OnlyRow.absenceOf(nibble) * ALL_ABSENT);
       at += length;
     }
     textsAt = at;
@@ -152,7 +151,7 @@ public final class PackedColumns extends Columns {
   }
 
   private long valueAt(int at, int length) {
-    return Buffer.unzigzag(Buffer.longAt(bytes, at) & Buffer.lowBits(Byte.SIZE * length));
+    return OnlyRow.valueAt(bytes, at, length);
   }
 
   /** What it keeps besides the body. */
@@ -370,15 +369,6 @@ public final class PackedColumns extends Columns {
       return;
     }
     long[] parsed = columns;
-    if (size == 1) {
-      // Such a block, as a stored view's mostly is, has nothing but least values.
-      for (int i = 0; i < fields.length; i++) {
-        int at = 2 * (FIRST_FIELD + fields[i]);
-        values[places[i]] = parsed[at];
-        nulls[places[i]] = (byte) ((parsed[at + 1] >>> Byte.SIZE & ALL_ABSENT) / ALL_ABSENT);
-      }
-      return;
-    }
     byte[] body = bytes;
     long shapes = 0;
     for (int i = 0; i < fields.length; i++) {

@@ -1,5 +1,6 @@
 package dev.furrow.store.bytes;
 
+import java.util.stream.IntStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -17,11 +18,19 @@ public final class Buffer {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final long[] LOW_BYTES =
+      IntStream.range(0, 16).mapToLong(count -> lowBits(Byte.SIZE * Math.min(count, 8))).toArray();
+
   private byte[] bytes = new byte[2 * SLACK];
   private int size;
 
   public static long longAt(byte[] bytes, int offset) {
     return (long) LONGS.get(bytes, offset);
+  }
+
+  /** The first 0 to 8 bytes of the word at an offset. */
+  public static long lowBytesAt(byte[] bytes, int offset, int count) {
+    return longAt(bytes, offset) & LOW_BYTES[count & 0xF];
   }
 
   /** Up to eight bytes as a word, padded with zeros. */

@@ -1,0 +1,69 @@
+package dev.furrow.store.block;
+
+import static dev.furrow.store.block.Columns.FIRST_FIELD;
+import static dev.furrow.store.block.Columns.KIND;
+import static dev.furrow.store.block.PackedColumns.NO_CELL;
+
+import dev.furrow.store.bytes.Buffer;
+
+/** Reads the body of a block with one row, as a stored view's mostly is. See {@link PackedColumns}. */
+final class OnlyRow {
+  private OnlyRow() {}
+
+  /** As {@link dev.furrow.store.Block#row}, straight from the bytes. */
+  static void copy(
+      byte[] body, int offset, int[] fields, int[] places, long[] values, byte[] nulls) {
+    Buffer.Cursor in = new Buffer.Cursor().at(body, offset);
+    int width = in.count() >>> 1;
+    int nibbles = in.position();
+    int next = -1;
+    int at = 0;
+    for (int i = 0; i < fields.length; i++) {
+      int column = FIRST_FIELD + fields[i];
+      if (column != next) {
+        at = skipTo(Math.min(column, width), body, nibbles, width);
+      }
+      int nibble = column < width ? nibbleOf(column, body, nibbles) : NO_CELL;
+      int length = lengthOf(nibble);
+      values[places[i]] = valueAt(body, at, length);
+      nulls[places[i]] = (byte) absenceOf(nibble);
+      at += length;
+      next = column + 1;
+    }
+  }
+
+  /** Where a column's value starts. */
+  private static int skipTo(int column, byte[] body, int nibbles, int width) {
+    int at = nibbles + PackedColumns.nibbleBytes(width);
+    for (int first = KIND; first < column; first += 16) {
+      long sixteen = Buffer.longAt(body, nibbles + ((first - KIND) >>> 1));
+      at += sumOfLengths(sixteen & Buffer.lowBits(4 * Math.min(16, column - first)));
+    }
+    return at;
+  }
+
+  /** No length is over 8, so only an absent cell's nibble has both of its upper bits. */
+  private static int sumOfLengths(long nibbles) {
+    long absent = (nibbles >>> 3 & nibbles >>> 2 & 0x1111_1111_1111_1111L) * NO_CELL;
+    long lengths = nibbles & ~absent;
+    long pairs = (lengths & 0x0F0F_0F0F_0F0F_0F0FL) + (lengths >>> 4 & 0x0F0F_0F0F_0F0F_0F0FL);
+    return (int) (pairs * 0x0101_0101_0101_0101L >>> 56);
+  }
+
+  static int nibbleOf(int column, byte[] body, int nibbles) {
+    return (body[nibbles + ((column - KIND) >>> 1)] >> (4 * (column & 1))) & NO_CELL;
+  }
+
+  /** 1 for an absent cell, else 0. */
+  static int absenceOf(int nibble) {
+    return (nibble + 1) >>> 4;
+  }
+
+  static int lengthOf(int nibble) {
+    return nibble & (absenceOf(nibble) - 1);
+  }
+
+  static long valueAt(byte[] body, int at, int length) {
+    return Buffer.unzigzag(Buffer.lowBytesAt(body, at, length));
+  }
+}
