@@ -35,7 +35,7 @@ public class ByTurns {
       builds.parallelStream().forEach(build -> warmUp(build));
     }
     for (String kind : System.getProperty("rounds", "warm,cold").split(",")) {
-      profile("start,event=cpu,interval=100us,cstack=no");
+      profile("start,event=cpu,interval=200us,cstack=no");
       round(kind, Integer.getInteger("count", 2_000));
       profile("stop,collapsed,file=" + System.getProperty("profiles") + kind + ".txt");
     }

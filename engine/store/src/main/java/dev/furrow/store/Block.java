@@ -19,9 +19,6 @@ public interface Block {
   /** A narrow value is at least minus this, and less than this. */
   int NARROW = 1 << 24;
 
-  /** How many ints past the last row {@link #narrowValues} may overwrite. */
-  int NARROW_SLACK = 16;
-
   int rows();
 
   long minTime();
@@ -69,11 +66,8 @@ public interface Block {
   /** Copies a field of rows {@code [from, to)}. */
   void values(int field, int from, int to, long[] target, int offset);
 
-  /**
-   * Like {@link #values}, but faster. Returns false, leaving the target undefined, if a value might
-   * not be {@linkplain #NARROW narrow} or might be a string without a code.
-   */
-  boolean narrowValues(int field, int from, int to, int[] target, int offset);
+  /** Like {@link #values} for each of some columns, but faster. */
+  void narrowValues(NarrowColumns columns, int from, int to, int offset);
 
   /** If false, no row is null in this field. */
   boolean hasNulls(int field);

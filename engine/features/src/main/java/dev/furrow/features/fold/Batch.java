@@ -1,10 +1,11 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.store.NarrowColumns;
 import dev.furrow.features.expr.Condition;
 import dev.furrow.features.expr.ExpressionFrame;
 import dev.furrow.store.Slice;
 import java.util.Arrays;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Decoded rows waiting to be folded. Pieces of slices are gathered end to end, so that thirty
@@ -15,12 +16,14 @@ final class Batch {
   static final int WORDS = CAPACITY / Long.SIZE;
 
   private final UncodedTexts uncoded;
+  private final NarrowColumns narrow = new NarrowColumns();
   private final RowFrame frame = new RowFrame();
   private final long[] dead = new long[WORDS];
   private final int[] pieceStarts = new int[CAPACITY + 1];
   private final long[] piecePlaces = new long[CAPACITY];
   private FoldColumn[] columns = {};
   private ColumnNumbers variables = new ColumnNumbers();
+  private boolean prefersNarrow;
   private boolean hasDead;
   private int pieces;
   private int size;
@@ -33,8 +36,8 @@ final class Batch {
     variables = next;
     if (columns.length < variables.size()) {
       columns =
-          Stream.generate(() -> new FoldColumn(uncoded))
-              .limit(variables.size())
+          IntStream.range(0, variables.size())
+              .mapToObj(column -> new FoldColumn(uncoded, narrow, column))
               .toArray(FoldColumn[]::new);
     }
     for (int column = 0; column < variables.size(); column++) {
@@ -45,9 +48,13 @@ final class Batch {
   }
 
   void clear() {
-    boolean prefersNarrow = KernelWarmUp.vectorsAreFast();
+    prefersNarrow = KernelWarmUp.vectorsAreFast();
+    narrow.reset(variables.fields());
     for (int column = 0; column < variables.size(); column++) {
       columns[column].clear(prefersNarrow);
+      if (!prefersNarrow) {
+        narrow.drop(column);
+      }
     }
     if (hasDead) {
       Arrays.fill(dead, 0);
@@ -59,6 +66,7 @@ final class Batch {
 
   /** Appends a slice's rows {@code [from, to)} as one piece. */
   void append(Slice slice, int from, int to, long firstPlace) {
+    slice.block().narrowValues(narrow, from, to, size);
     for (int column = 0; column < variables.size(); column++) {
       columns[column].append(slice.block(), from, to);
     }
@@ -88,6 +96,16 @@ final class Batch {
 
   int words() {
     return Bits.words(size);
+  }
+
+  /** If not, it uses no vectors, and no column is narrow. */
+  boolean prefersNarrow() {
+    return prefersNarrow;
+  }
+
+  /** The values of all its narrow columns. */
+  int[] ints() {
+    return narrow.values();
   }
 
   FoldColumn column(int column) {

@@ -1,11 +1,12 @@
 package dev.furrow.features.fold;
 
+import java.util.stream.Stream;
 import dev.furrow.features.expr.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan's filters over a batch, and hands its rows to the {@link Accumulator}s. */
 final class BatchFolder {
-  /** Stands in for {@link Accumulator#update}. */
+  /** Stands in for {@link #update}. The narrow steps have taken their rows even so. */
   interface Sink {
     void update(BatchFolder batch, PackedSlots steps, int run, Selection rows);
   }
@@ -17,6 +18,7 @@ final class BatchFolder {
   private final Selection present = new Selection();
   private final Selection passing = new Selection();
   private final long[] passingValues = new long[Batch.CAPACITY];
+  private Selection[] scopes = {};
 
   BatchFolder(Fold fold, Batch batch) {
     this.fold = fold;
@@ -29,21 +31,68 @@ final class BatchFolder {
     batch.compute();
     plan.circuit().run(batch, comparer, wires);
     for (int window = 0; window < plan.windows().length; window++) {
-      Selection rows = inWindow[window];
-      if (!rows.isEmpty()) {
-        batch.dropDead(rows);
-        PackedSlots steps = plan.steps();
-        int end = plan.firstRun(window + 1);
-        for (int run = plan.firstRun(window); run < end; run = steps.end(run)) {
-          Selection counted = withoutNulls(rows, steps.column(run));
-          if (sink == null) {
-            steps.accumulator(run).update(this, steps, run, counted);
-          } else {
-            sink.update(this, steps, run, counted);
-          }
-        }
-        rows.clear();
+      batch.dropDead(inWindow[window]);
+    }
+    if (foldNarrow(plan.narrowSteps(), inWindow) && sink == null) {
+      int[] runs = plan.otherRuns();
+      for (int i = 0; i < runs.length; i += 2) {
+        foldRun(runs[i + 1], inWindow[runs[i]], null);
       }
+    } else {
+      for (int window = 0; window < plan.windows().length; window++) {
+        int end = plan.firstRun(window + 1);
+        for (int run = plan.firstRun(window); run < end; run = plan.steps().end(run)) {
+          foldRun(run, inWindow[window], sink);
+        }
+      }
+    }
+    for (int window = 0; window < plan.windows().length; window++) {
+      inWindow[window].clear();
+    }
+  }
+
+  /** Takes the steps whose columns are narrow, and returns whether that was all. */
+  private boolean foldNarrow(NarrowSteps steps, Selection[] inWindow) {
+    if (!batch.prefersNarrow()) {
+      return false;
+    }
+    if (scopes.length < steps.scopeCount()) {
+      scopes = Stream.generate(Selection::new).limit(steps.scopeCount()).toArray(Selection[]::new);
+    }
+    boolean areAllNarrow = true;
+    for (int scope = 0; scope < steps.scopeCount(); scope++) {
+      int column = steps.columnOf(scope);
+      if (isNarrow(column)) {
+        scopes[scope].copy(withoutNulls(inWindow[steps.windowOf(scope)], column));
+      } else {
+        scopes[scope].clear();
+        areAllNarrow = false;
+      }
+    }
+    steps.fold(batch.ints(), wires, scopes, fold.cells());
+    return areAllNarrow;
+  }
+
+  private boolean isNarrow(int column) {
+    return column == Slot.NO_COLUMN ? batch.prefersNarrow() : batch.column(column).isNarrow();
+  }
+
+  private void foldRun(int run, Selection rows, @Nullable Sink sink) {
+    if (!rows.isEmpty()) {
+      PackedSlots steps = fold.plan().steps();
+      Selection counted = withoutNulls(rows, steps.column(run));
+      if (sink == null) {
+        update(steps, run, counted);
+      } else {
+        sink.update(this, steps, run, counted);
+      }
+    }
+  }
+
+  /** Hands rows to a run's accumulator, unless the narrow steps have taken them. */
+  void update(PackedSlots steps, int run, Selection rows) {
+    if (!NarrowSteps.has(steps, run) || !isNarrow(steps.column(run))) {
+      steps.accumulator(run).update(this, steps, run, rows);
     }
   }
 

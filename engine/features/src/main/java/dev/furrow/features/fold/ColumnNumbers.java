@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.store.NarrowColumns;
 import dev.furrow.features.expr.Expr;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ final class ColumnNumbers {
 
   private final ObjectArrayList<Expr> columns = ObjectArrayList.wrap(new Expr[0]);
   private int[] bySlot = new int[0];
+  private int[] fields = new int[0];
 
   /** Adds a column if it is new, after those that it is computed from, and returns its number. */
   int use(Expr column) {
@@ -22,9 +24,17 @@ final class ColumnNumbers {
       } else {
         column.variables().forEach(this::use);
       }
+      fields = Arrays.copyOf(fields, columns.size() + 1);
+      fields[columns.size()] =
+          column instanceof Expr.Variable(int slot, _) && slot >= 0 ? slot : NarrowColumns.DROPPED;
       columns.add(column instanceof Expr.Variable ? Footprint.shared(column) : column);
     }
     return columns.indexOf(column);
+  }
+
+  /** The field of each column that stores one; see {@link NarrowColumns#reset}. */
+  int[] fields() {
+    return fields;
   }
 
   int ofSlot(int slot) {
@@ -33,7 +43,7 @@ final class ColumnNumbers {
 
   /** See {@link Footprint}. */
   void addUsedTo(List<Object> used) {
-    used.addAll(List.of(this, columns, columns.elements()));
+    used.addAll(List.of(this, columns, columns.elements(), fields));
   }
 
   int size() {

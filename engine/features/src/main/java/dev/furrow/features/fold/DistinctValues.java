@@ -34,7 +34,7 @@ final class DistinctValues extends Accumulator {
       }
       long small =
           column.isNarrow() && passes == null
-              ? VectorKernels.smallValues(column.ints(), batch.passing(steps, step, rows))
+              ? VectorKernels.smallValues(column, batch.passing(steps, step, rows))
               : -1;
       if (small >= 0) {
         set.small()[0] |= small;

@@ -22,12 +22,7 @@ final class Extreme extends Accumulator {
   @Override
   void update(BatchFolder batch, PackedSlots steps, int run, Selection rows) {
     long[] cells = batch.fold().cells();
-    FoldColumn column = batch.column(steps, run);
     long order = steps.orderMask(run);
-    if (column.isNarrow() && order == 0) {
-      VectorKernels.raiseExtremes(steps, run, flip, column.ints(), batch.wires(), rows, cells);
-      return;
-    }
     for (int step = steps.first(run); step < steps.end(run); step += PackedSlots.STRIDE) {
       long greatest = cells[steps.cell(step)] ^ flip;
       long[] values = batch.passingValues();

@@ -480,8 +480,8 @@ public final class Fold {
   }
 
   private void makeRoom() {
-    if (cells.length < plan.cellCount()) {
-      cells = new long[plan.cellCount()];
+    if (cells.length <= plan.cellCount()) {
+      cells = new long[plan.cellCount() + 1]; // with the spare cell of the narrow steps
     }
     int windows = plan.windows().length;
     if (firstRows.length < windows) {

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.store.NarrowColumns;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Expr;
 import dev.furrow.store.Block;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FoldColumn {
   private final UncodedTexts uncoded;
-  private final int[] ints = new int[Batch.CAPACITY + Block.NARROW_SLACK];
+  private final NarrowColumns narrow;
+  private final int number;
   private final long[] longs = new long[Batch.CAPACITY];
   private final long[] nulls = new long[Batch.WORDS];
   private final long[] presentInBlock = new long[Batch.WORDS];
@@ -32,7 +34,9 @@ final class FoldColumn {
   /** How many values are in {@link #longs}. */
   private int widened;
 
-  FoldColumn(UncodedTexts uncoded) {
+  FoldColumn(UncodedTexts uncoded, NarrowColumns narrow, int number) {
+    this.narrow = narrow;
+    this.number = number;
     this.uncoded = uncoded;
   }
 
@@ -56,7 +60,7 @@ final class FoldColumn {
     widened = 0;
   }
 
-  /** Appends its variable of a block's rows {@code [from, to)}. */
+  /** Appends its variable of a block's rows {@code [from, to)}, once the narrow columns have them. */
   void append(Block block, int from, int to) {
     if (formula != null) {
       return;
@@ -64,11 +68,11 @@ final class FoldColumn {
     if (size == 0 && isString) {
       dictionary = block.dictionary(field); // every block of a table has the same
     }
-    isNarrow = isNarrow && field >= 0 && block.narrowValues(field, from, to, ints, size);
+    isNarrow = narrow.field(number) != NarrowColumns.DROPPED;
     if (!isNarrow) {
       appendWide(block, from, to);
     }
-    if (field >= 0 && block.hasNulls(field)) {
+    if (isNarrow ? narrow.hasNulls(number) : field >= 0 && block.hasNulls(field)) {
       for (int word = from >> 6; word <= (to - 1) >> 6; word++) {
         presentInBlock[word] = block.presentBits(field, word);
       }
@@ -111,7 +115,7 @@ final class FoldColumn {
         value = 0;
       }
       longs[row] = value;
-      ints[row] = (int) value;
+      ints()[start() + row] = (int) value;
       usedBits |= value ^ (value >> 63);
     }
     isNarrow &= usedBits < Block.NARROW && !isString;
@@ -120,7 +124,8 @@ final class FoldColumn {
   }
 
   /** Makes whatever is in {@link #ints} its values, for a {@link KernelWarmUp}. */
-  void pretend(int rows) {
+  void pretend(int rows, boolean mayHaveNulls) {
+    hasNulls = mayHaveNulls;
     size = rows;
   }
 
@@ -136,21 +141,26 @@ final class FoldColumn {
     return isNarrow;
   }
 
-  /** The values of a narrow column. Those past its size are undefined. */
+  /** The values of a narrow column, from its {@link #start} on. Past its size they are undefined. */
   int[] ints() {
-    return ints;
+    return narrow.values();
+  }
+
+  int start() {
+    return NarrowColumns.startOf(number);
   }
 
   long[] longs() {
+    int[] ints = ints();
     for (int row = widened; row < size; row++) {
-      longs[row] = ints[row];
+      longs[row] = ints[start() + row];
     }
     widened = size;
     return longs;
   }
 
   long value(int row) {
-    return isNarrow ? ints[row] : longs[row];
+    return isNarrow ? ints()[start() + row] : longs[row];
   }
 
   boolean isNull(int row) {
@@ -162,7 +172,7 @@ final class FoldColumn {
   }
 
   long present(int word) {
-    return ~nulls[word];
+    return hasNulls ? ~nulls[word] : -1;
   }
 
   Dictionary dictionary() {

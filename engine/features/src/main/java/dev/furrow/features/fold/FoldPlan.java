@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.furrow.catalog.views.Window;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Condition;
@@ -32,6 +33,10 @@ public final class FoldPlan {
 
   private final List<List<Slot>> slots;
   private final PackedSlots steps;
+  private final NarrowSteps narrowSteps;
+
+  /** The window and the place of each run that is not among the narrow steps. */
+  private final int[] otherRuns;
 
   /** Where each window's steps start, and then where the last one's end. */
   private final int[] firstRuns;
@@ -98,6 +103,20 @@ public final class FoldPlan {
             .toArray();
     setCount = sets;
     partials = List.copyOf(needs);
+    narrowSteps = new NarrowSteps(slots, cellCount);
+    otherRuns = findOtherRuns();
+  }
+
+  private int[] findOtherRuns() {
+    IntArrayList found = new IntArrayList();
+    for (int window = 0; window < windows.length; window++) {
+      for (int run = firstRuns[window]; run < firstRuns[window + 1]; run = steps.end(run)) {
+        if (!NarrowSteps.has(steps, run)) {
+          found.addElements(found.size(), new int[] {window, run});
+        }
+      }
+    }
+    return found.toIntArray();
   }
 
   /** The column whose strings the set in a cell holds, or null if it holds numbers. */
@@ -111,7 +130,8 @@ public final class FoldPlan {
 
   /** See {@link Footprint}. */
   public void addUsedTo(List<Object> used) {
-    used.addAll(List.of(this, windows, firstRuns, presetCells));
+    used.addAll(List.of(this, windows, firstRuns, presetCells, otherRuns));
+    narrowSteps.addUsedTo(used);
     columns.addUsedTo(used);
     circuit.addUsedTo(used);
     steps.addUsedTo(used);
@@ -192,6 +212,14 @@ public final class FoldPlan {
   /** Those of all windows. */
   PackedSlots steps() {
     return steps;
+  }
+
+  NarrowSteps narrowSteps() {
+    return narrowSteps;
+  }
+
+  int[] otherRuns() {
+    return otherRuns;
   }
 
   /** It is also where the steps of the window before end. */

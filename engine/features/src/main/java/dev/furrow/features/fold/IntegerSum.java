@@ -23,18 +23,6 @@ final class IntegerSum extends Accumulator {
   @Override
   void update(BatchFolder batch, PackedSlots steps, int run, Selection rows) {
     long[] cells = batch.fold().cells();
-    FoldColumn column = batch.column(steps, run);
-    if (!column.isNarrow()) {
-      updateWide(batch, steps, run, rows);
-    } else if (squares) {
-      VectorKernels.addSquares(steps, run, column.ints(), batch.wires(), rows, cells);
-    } else {
-      VectorKernels.addSums(steps, run, column.ints(), batch.wires(), rows, cells);
-    }
-  }
-
-  private void updateWide(BatchFolder batch, PackedSlots steps, int run, Selection rows) {
-    long[] cells = batch.fold().cells();
     for (int step = steps.first(run); step < steps.end(run); step += PackedSlots.STRIDE) {
       int cell = steps.cell(step);
       long[] values = batch.passingValues();

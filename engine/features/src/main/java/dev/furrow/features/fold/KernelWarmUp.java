@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.store.NarrowColumns;
 import com.sun.management.ThreadMXBean;
 import dev.furrow.features.expr.Condition;
 import dev.furrow.features.fold.Measure.Kind;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class KernelWarmUp {
   private static final int CALLS_PER_ROUND = 256;
+  private static final int MOST_STEPS = 12;
   private static final Duration PAUSE = Duration.ofMillis(2);
 
   /** A kernel that still allocates after so many rounds is reported, and then tried rarely. */
@@ -48,21 +50,22 @@ public final class KernelWarmUp {
   }
 
   private final SplittableRandom random = new SplittableRandom(0);
-  private final FoldColumn column = new FoldColumn(new UncodedTexts(new FoldAllowance()));
+  private final NarrowColumns narrow = new NarrowColumns();
+  private final FoldColumn column = new FoldColumn(new UncodedTexts(new FoldAllowance()), narrow, 0);
   private final Selection rows = new Selection();
+  private final Selection[] scopes = {rows, new Selection()};
   private final Wires wires = new Wires();
   private final long[] cells = new long[2];
   private final int[] keys = new int[CALLS_PER_ROUND];
   private final List<int[]> outputs = new ArrayList<>();
-  private final List<PackedSlots> runs = new ArrayList<>();
+  private final int[] steps = new int[MOST_STEPS * NarrowSteps.STRIDE];
 
   private KernelWarmUp() {
-    Measure sum = Measure.ofRows(Kind.SUM, Condition.always());
-    Slot slot = new Slot(Kind.SUM, new Circuit.Filter(0, 0), 0, 0, 0, sum);
     for (int length : new int[] {1, 2, 3, 9}) {
       outputs.add(new int[length]);
-      runs.add(PackedSlots.filtering(Collections.nCopies(length, slot)));
     }
+    steps[3 * NarrowSteps.STRIDE + NarrowSteps.SCOPE] = 1; // It has no rows.
+    narrow.reset(new int[1]);
     wires.reset(2);
   }
 
@@ -91,19 +94,22 @@ public final class KernelWarmUp {
         call -> Vectors.rehearseUnpacking(packed, 1 + call % 70, values),
         call -> VectorKernels.over(vary(call), keys, pick(outputs, call), wires),
         call -> VectorKernels.equal(vary(call), keys, pick(outputs, call), wires),
-        call -> VectorKernels.addSums(pick(runs, call), 0, vary(call).ints(), wires, rows, cells),
-        call ->
-            VectorKernels.addSquares(pick(runs, call), 0, vary(call).ints(), wires, rows, cells),
+        call -> VectorKernels.addSums(steps, 0, end(call), vary(call).ints(), wires, scopes, cells),
+        call -> VectorKernels.addSquares(steps, 0, end(call), vary(call).ints(), wires, scopes, cells),
         call ->
             VectorKernels.raiseExtremes(
-                pick(runs, call), 0, -(call & 1), vary(call).ints(), wires, rows, cells),
-        call -> cells[0] = VectorKernels.smallValues(vary(call).ints(), rows));
+                steps, 0, end(call / 2), end(call), vary(call).ints(), wires, scopes, cells),
+        call -> cells[0] = VectorKernels.smallValues(vary(call), rows));
+  }
+
+  private static int end(int call) {
+    return call % MOST_STEPS * NarrowSteps.STRIDE;
   }
 
   /** Makes up a batch of one to three words. */
   private FoldColumn vary(int call) {
     int size = 1 + call % 150;
-    column.pretend(size);
+    column.pretend(size, call % 3 == 0);
     column.ints()[call % size] = random.nextInt(-8, 40);
     rows.clear();
     rows.add(0, size);

@@ -76,7 +76,7 @@ final class LiveMeasures {
     rowsCounted += (long) sign * rows.size();
     for (int step = steps.first(run); step < steps.end(run); step += PackedSlots.STRIDE) {
       if (!(byCell[steps.cell(step)] instanceof LiveMeasure measure)) {
-        steps.accumulator(run).update(batch, steps, run, rows); // The whole run adds up.
+        batch.update(steps, run, rows); // The whole run adds up.
         return;
       }
       long before = measure.bytes();

@@ -21,6 +21,7 @@ import java.util.function.ToIntFunction;
 final class PackedSlots {
   static final int STRIDE = 3;
 
+  private static final Kind[] KINDS = Kind.values();
   private static final Accumulator[] ACCUMULATORS =
       Arrays.stream(Kind.values()).map(kind -> kind.accumulator).toArray(Accumulator[]::new);
   private static final Comparator<Slot> BY_RUN =
@@ -76,6 +77,10 @@ final class PackedSlots {
   /** The end of the last run. The first starts at 0. */
   int end() {
     return packed.length;
+  }
+
+  Kind kind(int run) {
+    return KINDS[packed[run] >> 1];
   }
 
   Accumulator accumulator(int run) {

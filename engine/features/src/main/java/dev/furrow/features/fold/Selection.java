@@ -33,6 +33,11 @@ final class Selection {
     }
   }
 
+  void copy(Selection rows) {
+    System.arraycopy(rows.words, 0, words, 0, Batch.WORDS);
+    used = rows.used;
+  }
+
   /** Becomes those of some rows that pass a step's filter. */
   void filter(Selection rows, Wires wires, PackedSlots steps, int step) {
     clear();

@@ -1,5 +1,10 @@
 package dev.furrow.features.fold;
 
+import static dev.furrow.features.fold.NarrowSteps.VALUES;
+import static dev.furrow.features.fold.NarrowSteps.STRIDE;
+import static dev.furrow.features.fold.NarrowSteps.SCOPE;
+import static dev.furrow.features.fold.NarrowSteps.COUNT_CELL;
+import static dev.furrow.features.fold.NarrowSteps.CELL;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.EQ;
@@ -36,13 +41,14 @@ final class VectorKernels {
   /** Sets each output wire to the rows whose value is over its key. */
   static void over(FoldColumn column, int[] keys, int[] outputs, Wires wires) {
     int[] values = column.ints();
+    int start = column.start();
     for (int row = 0; row < column.size(); row += Long.SIZE) {
       long present = column.present(row >> 6);
       for (int i = 0; i < outputs.length; i++) {
         IntVector key = IntVector.broadcast(INTS, keys[i]);
         long rows = 0;
         for (int lane = 0; lane < Long.SIZE; lane += LANES) {
-          rows |= IntVector.fromArray(INTS, values, row + lane).compare(GT, key).toLong() << lane;
+          rows |= IntVector.fromArray(INTS, values, start + row + lane).compare(GT, key).toLong() << lane;
         }
         wires.set(outputs[i], row >> 6, rows & present);
       }
@@ -52,32 +58,36 @@ final class VectorKernels {
   /** Sets each output wire to the rows whose value equals its key. */
   static void equal(FoldColumn column, int[] keys, int[] outputs, Wires wires) {
     int[] values = column.ints();
+    int start = column.start();
     for (int row = 0; row < column.size(); row += Long.SIZE) {
       long present = column.present(row >> 6);
       for (int i = 0; i < outputs.length; i++) {
         IntVector key = IntVector.broadcast(INTS, keys[i]);
         long rows = 0;
         for (int lane = 0; lane < Long.SIZE; lane += LANES) {
-          rows |= IntVector.fromArray(INTS, values, row + lane).compare(EQ, key).toLong() << lane;
+          rows |= IntVector.fromArray(INTS, values, start + row + lane).compare(EQ, key).toLong() << lane;
         }
         wires.set(outputs[i], row >> 6, rows & present);
       }
     }
   }
 
-  /** Takes a run of sums. A lane adds at most 128 narrow values, which an int holds. */
+  /** Takes {@link NarrowSteps} of sums. A lane adds at most 128 narrow values, which an int holds. */
   static void addSums(
-      PackedSlots steps, int run, int[] values, Wires wires, Selection rows, long[] cells) {
-    for (int step = steps.first(run), end = steps.end(run);
-        step < end;
-        step += PackedSlots.STRIDE) {
+      int[] table, int from, int to, int[] values, Wires wires, Selection[] scopes, long[] cells) {
+    for (int step = from; step < to; step += STRIDE) {
+      Selection rows = scopes[table[step + SCOPE]];
+      if (rows.isEmpty()) {
+        continue;
+      }
+      int count = 0;
       IntVector sums = IntVector.zero(INTS);
       for (int rest = rows.used; rest != 0; rest &= rest - 1) {
-        int word = Integer.numberOfTrailingZeros(rest);
-        long bits = wires.passing(steps, step, rows, word);
-
+        int first = table[step + VALUES] + (Integer.numberOfTrailingZeros(rest) << 6);
+        long bits = NarrowSteps.passing(table, step, wires, rows, rest);
+        count += Long.bitCount(bits);
         for (int lane = 0; lane < Long.SIZE; lane += LANES) {
-          IntVector next = IntVector.fromArray(INTS, values, (word << 6) + lane);
+          IntVector next = IntVector.fromArray(INTS, values, first + lane);
           sums =
               IntVector.zero(INTS).blend(next, VectorMask.fromLong(INTS, bits >>> lane)).add(sums);
         }
@@ -85,22 +95,27 @@ final class VectorKernels {
       LongVector pairs = IntVector.zero(INTS).add(sums).reinterpretAsLongs();
       LongVector even = pairs.lanewise(LSHL, Integer.SIZE).lanewise(ASHR, Integer.SIZE);
       long sum = even.add(pairs.lanewise(ASHR, Integer.SIZE)).reduceLanes(ADD);
-      IntegerSums.add(cells, steps.cell(step), sum);
+      IntegerSums.add(cells, table[step + CELL], sum);
+      cells[table[step + COUNT_CELL]] += count;
     }
   }
 
-  /** Takes a run of sums of squares. Those of a batch of narrow values add up to at most 2^58. */
+  /** Takes those of sums of squares. A batch of narrow values has squares of at most 2^58. */
   static void addSquares(
-      PackedSlots steps, int run, int[] values, Wires wires, Selection rows, long[] cells) {
-    for (int step = steps.first(run), end = steps.end(run);
-        step < end;
-        step += PackedSlots.STRIDE) {
+      int[] table, int from, int to, int[] values, Wires wires, Selection[] scopes, long[] cells) {
+    for (int step = from; step < to; step += STRIDE) {
+      Selection rows = scopes[table[step + SCOPE]];
+      if (rows.isEmpty()) {
+        continue;
+      }
+      int count = 0;
       LongVector sums = LongVector.zero(LONGS);
       for (int rest = rows.used; rest != 0; rest &= rest - 1) {
-        int word = Integer.numberOfTrailingZeros(rest);
-        long bits = wires.passing(steps, step, rows, word);
+        int first = table[step + VALUES] + (Integer.numberOfTrailingZeros(rest) << 6);
+        long bits = NarrowSteps.passing(table, step, wires, rows, rest);
+        count += Long.bitCount(bits);
         for (int lane = 0; lane < Long.SIZE; lane += LANES) {
-          IntVector next = IntVector.fromArray(INTS, values, (word << 6) + lane);
+          IntVector next = IntVector.fromArray(INTS, values, first + lane);
           LongVector pairs =
               IntVector.zero(INTS)
                   .blend(next, VectorMask.fromLong(INTS, bits >>> lane))
@@ -110,29 +125,28 @@ final class VectorKernels {
           sums = even.mul(even).add(odd.mul(odd)).add(sums);
         }
       }
-      IntegerSums.add(cells, steps.cell(step), LongVector.zero(LONGS).add(sums).reduceLanes(ADD));
+      IntegerSums.add(cells, table[step + CELL], LongVector.zero(LONGS).add(sums).reduceLanes(ADD));
+      cells[table[step + COUNT_CELL]] += count;
     }
   }
 
-  /** Takes a run of maximums with a flip of 0, or of minimums with a flip of -1. */
+  /** Takes those of maximums, and from some step on those of minimums. */
   static void raiseExtremes(
-      PackedSlots steps,
-      int run,
-      int flip,
-      int[] values,
-      Wires wires,
-      Selection rows,
-      long[] cells) {
-    for (int step = steps.first(run), end = steps.end(run);
-        step < end;
-        step += PackedSlots.STRIDE) {
+      int[] table, int from, int firstLeast, int to, int[] values, Wires wires, Selection[] scopes, long[] cells) {
+    for (int step = from; step < to; step += STRIDE) {
+      Selection rows = scopes[table[step + SCOPE]];
+      if (rows.isEmpty()) {
+        continue;
+      }
+      int count = 0;
+      int flip = (firstLeast - 1 - step) >> 31;
       IntVector greatest = IntVector.broadcast(INTS, Integer.MIN_VALUE);
       for (int rest = rows.used; rest != 0; rest &= rest - 1) {
-        int word = Integer.numberOfTrailingZeros(rest);
-        long bits = wires.passing(steps, step, rows, word);
+        int first = table[step + VALUES] + (Integer.numberOfTrailingZeros(rest) << 6);
+        long bits = NarrowSteps.passing(table, step, wires, rows, rest);
+        count += Long.bitCount(bits);
         for (int lane = 0; lane < Long.SIZE; lane += LANES) {
-          IntVector next =
-              IntVector.fromArray(INTS, values, (word << 6) + lane).lanewise(XOR, flip);
+          IntVector next = IntVector.fromArray(INTS, values, first + lane).lanewise(XOR, flip);
           greatest =
               IntVector.broadcast(INTS, Integer.MIN_VALUE)
                   .blend(next, VectorMask.fromLong(INTS, bits >>> lane))
@@ -142,7 +156,9 @@ final class VectorKernels {
       long found = IntVector.zero(INTS).add(greatest).reduceLanes(MAX);
       long ofNoRows = (found - Integer.MIN_VALUE - 1) >> 63;
       long key = (found & ~ofNoRows) | (Long.MIN_VALUE & ofNoRows);
-      cells[steps.cell(step)] = Math.max(cells[steps.cell(step)] ^ flip, key) ^ flip;
+      int cell = table[step + CELL];
+      cells[cell] = Math.max(cells[cell] ^ flip, key) ^ flip;
+      cells[table[step + COUNT_CELL]] += count;
     }
   }
 
@@ -151,14 +167,15 @@ final class VectorKernels {
    *
    * @return a negative number unless all are from 0 to 31
    */
-  static long smallValues(int[] values, Selection rows) {
+  static long smallValues(FoldColumn column, Selection rows) {
+    int[] values = column.ints();
     IntVector seen = IntVector.zero(INTS);
     IntVector usedBits = IntVector.zero(INTS);
     for (int rest = rows.used; rest != 0; rest &= rest - 1) {
       int word = Integer.numberOfTrailingZeros(rest);
       for (int lane = 0; lane < Long.SIZE; lane += LANES) {
         VectorMask<Integer> selected = VectorMask.fromLong(INTS, rows.words[word] >>> lane);
-        IntVector next = IntVector.fromArray(INTS, values, (word << 6) + lane);
+        IntVector next = IntVector.fromArray(INTS, values, column.start() + (word << 6) + lane);
         seen =
             IntVector.zero(INTS)
                 .blend(IntVector.broadcast(INTS, 1).lanewise(LSHL, next), selected)

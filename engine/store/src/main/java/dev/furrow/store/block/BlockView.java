@@ -1,5 +1,6 @@
 package dev.furrow.store.block;
 
+import dev.furrow.store.NarrowColumns;
 import dev.furrow.core.LoadState;
 import dev.furrow.store.Block;
 import dev.furrow.store.Dictionary;
@@ -377,15 +378,8 @@ public final class BlockView extends BlockHeader implements Block {
   }
 
   @Override
-  public boolean narrowValues(int field, int from, int to, int[] target, int targetOffset) {
-    Columns columns = columns();
-    int column = Columns.FIRST_FIELD + field;
-    if (column >= columns.width()) {
-      Arrays.fill(target, targetOffset, targetOffset + to - from, 0);
-      return true;
-    }
-    int least = columns.hasTexts() && set.dictionaries().isString(column) ? 0 : -NARROW;
-    return columns.copyNarrow(column, least, from, to, target, targetOffset);
+  public void narrowValues(NarrowColumns target, int from, int to, int targetOffset) {
+    columns().copyNarrow(target, set.dictionaries(), from, to, targetOffset);
   }
 
   @Override

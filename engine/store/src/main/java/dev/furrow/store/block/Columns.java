@@ -1,5 +1,6 @@
 package dev.furrow.store.block;
 
+import dev.furrow.store.NarrowColumns;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.EntityKey;
@@ -47,6 +48,30 @@ public abstract sealed class Columns permits Rows, PackedRows, PackedColumns {
   abstract long presentBits(int column, int word);
 
   public abstract void copy(int column, int from, int to, long[] target, int offset);
+
+  /** See {@link Block#narrowValues}. */
+  void copyNarrow(NarrowColumns target, Dictionaries codes, int from, int to, int offset) {
+    for (int i = 0; i < target.count(); i++) {
+      if (target.field(i) == NarrowColumns.DROPPED) {
+        continue;
+      }
+      int column = FIRST_FIELD + target.field(i);
+      int at = NarrowColumns.startOf(i) + offset;
+      boolean exists = column < width();
+      target.noteNulls(i, !exists || hasAbsent(column));
+      if (!exists) {
+        Arrays.fill(target.values(), at, at + to - from, 0);
+      } else if (!copyNarrow(
+          column,
+          hasTexts() && codes.isString(column) ? 0 : -Block.NARROW,
+          from,
+          to,
+          target.values(),
+          at)) {
+        target.drop(i);
+      }
+    }
+  }
 
   /** Copies cells, unless one might be under {@code least} or reach {@link Block#NARROW}. */
   boolean copyNarrow(int column, int least, int from, int to, int[] target, int offset) {

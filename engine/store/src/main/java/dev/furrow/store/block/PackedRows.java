@@ -1,5 +1,6 @@
 package dev.furrow.store.block;
 
+import dev.furrow.store.NarrowColumns;
 import static dev.furrow.store.block.RowLayout.LAST_NUMBER;
 import static dev.furrow.store.block.RowLayout.NUMBER_BITS;
 
@@ -20,6 +21,7 @@ public final class PackedRows extends Columns {
 
   private final Buffer ownBytes = new Buffer();
   private final Buffer texts = new Buffer();
+  private final RowWords words = new RowWords();
   private final Long2IntOpenHashMap textPlaces = new Long2IntOpenHashMap(0);
 
   /** Whose bytes and texts it reads: its own, unless it was {@linkplain #startPartOf split off}. */
@@ -268,7 +270,7 @@ public final class PackedRows extends Columns {
   /** Lets go of its table's layouts, and returns the size of the buffers that it keeps. */
   public long release() {
     layouts = NO_LAYOUTS;
-    return ownBytes.bytes().length + texts.bytes().length + 5L * Integer.BYTES * entries.length;
+    return ownBytes.bytes().length + texts.bytes().length + 7L * Integer.BYTES * entries.length;
   }
 
   @Override
@@ -298,16 +300,26 @@ public final class PackedRows extends Columns {
     }
   }
 
+  /** A span at a time, so that the columns in one word of its rows follow each other. */
   @Override
-  boolean copyNarrow(int column, int least, int from, int to, int[] target, int offset) {
+  void copyNarrow(NarrowColumns target, Dictionaries codes, int from, int to, int offset) {
     for (int span = 0, start = from; start < to; start = Math.max(start, spanEnd(span++))) {
       int end = Math.min(to, spanEnd(span));
-      if (layoutOf(start).isWithin(column, least, Block.NARROW)) {
-        layoutOf(start).copy(array(), entries, start, end, column, target, offset + start - from);
-      } else if (!super.copyNarrow(column, least, start, end, target, offset + start - from)) {
-        return false;
+      if (start < end) {
+        words.clear();
+        super.copyNarrow(target, codes, start, end, offset + start - from);
       }
     }
+  }
+
+  /** The rows have one layout. */
+  @Override
+  boolean copyNarrow(int column, int least, int from, int to, int[] target, int offset) {
+    RowLayout layout = layoutOf(from);
+    if (!Vectors.ENABLED || !layout.isWithin(column, least, Block.NARROW)) {
+      return super.copyNarrow(column, least, from, to, target, offset);
+    }
+    words.copy(layout.cell(column), array(), entries, from, to, target, offset);
     return true;
   }
 

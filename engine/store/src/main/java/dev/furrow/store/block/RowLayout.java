@@ -229,13 +229,6 @@ public final class RowLayout {
     }
   }
 
-  /** The same, for a column whose range is {@linkplain #isWithin within} that of an int. */
-  void copy(byte[] bytes, int[] entries, int from, int to, int column, int[] target, int offset) {
-    Cell cell = cell(column);
-    for (int i = from; i < to; i++) {
-      target[offset + i - from] = (int) cell.of(bytes, entries[i] >>> NUMBER_BITS);
-    }
-  }
 
   /** Whether every value that a column has room for is in {@code [least, end)}. */
   boolean isWithin(int column, int least, int end) {

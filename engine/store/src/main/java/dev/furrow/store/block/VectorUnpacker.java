@@ -45,4 +45,24 @@ final class VectorUnpacker {
           .intoArray(target, offset + done);
     }
   }
+
+  /**
+   * Takes a cell out of each of some {@link RowWords}.
+   *
+   * @param first where the halves are in which the cells start
+   */
+  static void extract(
+      int[] halves, int first, int count, int shift, int mask, int base, int[] target, int offset) {
+    for (int done = 0; done < count; done += INTS.length()) {
+      IntVector.fromArray(INTS, halves, first + done)
+          .lanewise(LSHR, shift)
+          .or(
+              IntVector.fromArray(INTS, halves, count + done)
+                  .lanewise(LSHL, 1)
+                  .lanewise(LSHL, 31 - shift))
+          .and(mask)
+          .add(base)
+          .intoArray(target, offset + done);
+    }
+  }
 }

@@ -14,8 +14,9 @@ public final class Vectors {
 
   private Vectors() {}
 
-  /** Runs the kernel behind {@link Block#narrowValues}, so that it gets compiled. */
+  /** Runs the kernels behind {@link Block#narrowValues}, so that they get compiled. */
   public static void rehearseUnpacking(byte[] packed, int cells, int[] target) {
     VectorUnpacker.unpack(packed, 0, cells % 25, 0, cells % 3, cells + cells % 3, target, 0);
+    VectorUnpacker.extract(target, 0, cells, cells % 32, 7, 0, target, 0);
   }
 }
