@@ -79,36 +79,51 @@ final class AggregateResults {
 
   /** Sets the values that have a mode. */
   void write(Fold fold, long time, Modes modes, byte mode, Values values) {
-    Cursor cursor = new Cursor(fold, packed, time, values);
+    Cursor cursor = new Cursor(fold, packed, time, values, modes, mode);
     for (int run = 0, start = 0; run < finishers.length; run++, start = packed[start]) {
-      cursor.run = run;
-      Finisher finisher = finishers[run];
-      for (int at = start + 1, end = packed[start]; at < end; at += finisher.stride()) {
-        cursor.index = packed[at];
-        cursor.firstMeasure = at + 1;
-        if (modes.of(cursor.index) == mode) {
-          finisher.aggregator().finish(cursor);
-        }
-      }
+      cursor.finisher = finishers[run];
+      cursor.next = start + 1;
+      cursor.end = packed[start];
+      Aggregator.finishAll(cursor.finisher.aggregator(), cursor);
     }
   }
 
-  private final class Cursor implements FeatureMeasures {
+  private static final class Cursor implements FeatureMeasures.Series {
     private final Fold fold;
     private final long time;
     private final Values values;
-    private int run;
+    private final Modes modes;
+    private final byte mode;
+    private Finisher finisher;
+    private int next;
+    private int end;
     private int index;
 
     // Where the cells of its measures are listed.
     private final int[] cells;
     private int firstMeasure;
 
-    Cursor(Fold fold, int[] cells, long time, Values values) {
+    @SuppressWarnings("NullAway.Init") // It gets a finisher before each run.
+    Cursor(Fold fold, int[] cells, long time, Values values, Modes modes, byte mode) {
+      this.modes = modes;
+      this.mode = mode;
       this.cells = cells;
       this.fold = fold;
       this.time = time;
       this.values = values;
+    }
+
+    @Override
+    public boolean next() {
+      while (next < end) {
+        index = cells[next];
+        firstMeasure = next + 1;
+        next += finisher.stride();
+        if (modes.of(index) == mode) {
+          return true;
+        }
+      }
+      return false;
     }
 
     @Override
@@ -123,8 +138,8 @@ final class AggregateResults {
 
     @Override
     public FeatureMeasures measuredBy(Fold other, int[] otherCells) {
-      Cursor same = new Cursor(other, otherCells, time, values);
-      same.run = run;
+      Cursor same = new Cursor(other, otherCells, time, values, modes, mode);
+      same.finisher = finisher;
       same.index = index;
       return same;
     }
@@ -136,7 +151,7 @@ final class AggregateResults {
 
     @Override
     public FieldType fieldType() {
-      return finishers[run].type();
+      return finisher.type();
     }
 
     @Override
@@ -161,10 +176,10 @@ final class AggregateResults {
 
     @Override
     public void setFrom(Block block, int row) {
-      if (finishers[run].of() instanceof Expr.Variable(int field, FieldType type) && field >= 0) {
+      if (finisher.of() instanceof Expr.Variable(int field, FieldType type) && field >= 0) {
         values.setFrom(index, type, block, field, row);
       } else {
-        values.compute(index, finishers[run].of(), new RowFrame(block, row));
+        values.compute(index, finisher.of(), new RowFrame(block, row));
       }
     }
 

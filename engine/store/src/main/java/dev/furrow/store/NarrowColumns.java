@@ -14,7 +14,7 @@ public final class NarrowColumns {
   private int[] values = {};
   private int[] fields = {};
   private boolean[] hasNulls = {};
-  private int count;
+  private int[] order = {};
 
   /** Where a column's first row is among the {@link #values}. */
   public static int startOf(int column) {
@@ -24,10 +24,12 @@ public final class NarrowColumns {
   /**
    * Starts afresh.
    *
-   * @param wanted each column's field, or {@link #DROPPED}; fastest in ascending order
+   * @param wanted each column's field, or {@link #DROPPED}
+   * @param byField the columns in the order of their fields, in which they are fastest to copy
    */
-  public void reset(int[] wanted) {
-    count = wanted.length;
+  public void reset(int[] wanted, int[] byField) {
+    int count = wanted.length;
+    order = byField;
     if (fields.length < count) {
       values = new int[startOf(count)];
       fields = new int[count];
@@ -36,8 +38,9 @@ public final class NarrowColumns {
     System.arraycopy(wanted, 0, fields, 0, count);
   }
 
-  public int count() {
-    return count;
+  /** All the columns, in the order in which to copy them. */
+  public int[] order() {
+    return order;
   }
 
   public int[] values() {

@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import java.util.stream.IntStream;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Level;
@@ -89,7 +90,8 @@ final class RowsBenchmark {
 
   private double readMicros(int borrowers) {
     StoreReader reader = Reader.waiting();
-    int[] column = new int[Block.MAX_ROWS + Block.NARROW_SLACK];
+    NarrowColumns columns = new NarrowColumns();
+    int[] fields = IntStream.range(0, MERCHANT).toArray();
     int reads = 100_000;
     long start = THREADS.getCurrentThreadCpuTime();
     for (int i = 0; i < reads; i++) {
@@ -98,9 +100,8 @@ final class RowsBenchmark {
       int found = reader.events(store, TABLE, entity, 0, now, Sight.at(now, Loads.NONE));
       for (int each = 0; each < found; each++) {
         Slice slice = reader.slice(each);
-        for (int field = 0; field < MERCHANT; field++) {
-          var _ = slice.block().narrowValues(field, slice.from(), slice.to(), column, 0);
-        }
+        columns.reset(fields, fields);
+        slice.block().narrowValues(columns, slice.from(), slice.to(), 0);
       }
     }
     return (THREADS.getCurrentThreadCpuTime() - start) / 1e3 / reads;

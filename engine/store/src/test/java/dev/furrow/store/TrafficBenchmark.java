@@ -55,7 +55,8 @@ final class TrafficBenchmark {
   private final List<ShardStore> stores = new ArrayList<>();
   private final StoreReader reader = Reader.waiting();
   private final Row row = new Row(VIEW.size());
-  private final int[] column = new int[Block.MAX_ROWS];
+  private final NarrowColumns columns = new NarrowColumns();
+  private final int[] fields = IntStream.range(0, EVENT.size()).toArray();
   private long now = Harness.START;
   private long position;
   private long eventId;
@@ -195,8 +196,9 @@ final class TrafficBenchmark {
       for (int each = 0; each < found; each++) {
         Slice slice = reader.slice(each);
         // Checkpoints stand in for the rows of a segment's large blocks.
-        for (int field = 0; slice.block().ordinal() < 0 && field < EVENT.size(); field++) {
-          var _ = slice.block().narrowValues(field, slice.from(), slice.to(), column, 0);
+        if (slice.block().ordinal() < 0) {
+          columns.reset(fields, fields);
+          slice.block().narrowValues(columns, slice.from(), slice.to(), 0);
         }
       }
       slices += found;

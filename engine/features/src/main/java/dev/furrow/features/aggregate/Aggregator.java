@@ -62,4 +62,32 @@ public interface Aggregator {
   }
 
   void finish(FeatureMeasures outcome);
+
+  /**
+   * Finishes one feature after another. The commonest aggregates have loops of their own, into
+   * which the compiler can put their few instructions.
+   */
+  static void finishAll(Aggregator aggregator, FeatureMeasures.Series features) {
+    if (aggregator instanceof Count count) {
+      while (features.next()) {
+        count.finish(features);
+      }
+    } else if (aggregator instanceof Sum sum) {
+      while (features.next()) {
+        sum.finish(features);
+      }
+    } else if (aggregator instanceof Average average) {
+      while (features.next()) {
+        average.finish(features);
+      }
+    } else if (aggregator instanceof MinOrMax extreme) {
+      while (features.next()) {
+        extreme.finish(features);
+      }
+    } else {
+      while (features.next()) {
+        aggregator.finish(features);
+      }
+    }
+  }
 }

@@ -9,6 +9,12 @@ import java.math.BigInteger;
 /** One feature's measures in a finished fold, and the place for its value. */
 public interface FeatureMeasures {
 
+  /** Stands for each of some features in turn. */
+  interface Series extends FeatureMeasures {
+    /** Moves to the next, or at first to the first, and returns false if there is none. */
+    boolean next();
+  }
+
   Fold fold();
 
   /** The first cell of one of {@link Aggregator#measures}. */

@@ -49,7 +49,7 @@ final class Batch {
 
   void clear() {
     prefersNarrow = KernelWarmUp.vectorsAreFast();
-    narrow.reset(variables.fields());
+    variables.assignTo(narrow);
     for (int column = 0; column < variables.size(); column++) {
       columns[column].clear(prefersNarrow);
       if (!prefersNarrow) {

@@ -33,21 +33,13 @@ final class BatchFolder {
     for (int window = 0; window < plan.windows().length; window++) {
       batch.dropDead(inWindow[window]);
     }
-    if (foldNarrow(plan.narrowSteps(), inWindow) && sink == null) {
-      int[] runs = plan.otherRuns();
-      for (int i = 0; i < runs.length; i += 2) {
-        foldRun(runs[i + 1], inWindow[runs[i]], null);
-      }
-    } else {
-      for (int window = 0; window < plan.windows().length; window++) {
-        int end = plan.firstRun(window + 1);
-        for (int run = plan.firstRun(window); run < end; run = plan.steps().end(run)) {
-          foldRun(run, inWindow[window], sink);
-        }
-      }
-    }
+    boolean needsOnlyOthers = foldNarrow(plan.narrowSteps(), inWindow) && sink == null;
+    WindowSteps left = needsOnlyOthers ? plan.otherSteps() : plan.steps();
     for (int window = 0; window < plan.windows().length; window++) {
-      inWindow[window].clear();
+      if (!inWindow[window].isEmpty()) {
+        foldRuns(left, window, inWindow[window], sink);
+        inWindow[window].clear();
+      }
     }
   }
 
@@ -77,9 +69,9 @@ final class BatchFolder {
     return column == Slot.NO_COLUMN ? batch.prefersNarrow() : batch.column(column).isNarrow();
   }
 
-  private void foldRun(int run, Selection rows, @Nullable Sink sink) {
-    if (!rows.isEmpty()) {
-      PackedSlots steps = fold.plan().steps();
+  private void foldRuns(WindowSteps all, int window, Selection rows, @Nullable Sink sink) {
+    PackedSlots steps = all.steps();
+    for (int run = all.firstRun(window); run < all.end(window); run = steps.end(run)) {
       Selection counted = withoutNulls(rows, steps.column(run));
       if (sink == null) {
         update(steps, run, counted);

@@ -1,5 +1,7 @@
 package dev.furrow.features.fold;
 
+import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.furrow.store.NarrowColumns;
 import dev.furrow.features.expr.Expr;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
@@ -13,6 +15,7 @@ final class ColumnNumbers {
   private final ObjectArrayList<Expr> columns = ObjectArrayList.wrap(new Expr[0]);
   private int[] bySlot = new int[0];
   private int[] fields = new int[0];
+  private int[] byField = new int[0];
 
   /** Adds a column if it is new, after those that it is computed from, and returns its number. */
   int use(Expr column) {
@@ -27,14 +30,16 @@ final class ColumnNumbers {
       fields = Arrays.copyOf(fields, columns.size() + 1);
       fields[columns.size()] =
           column instanceof Expr.Variable(int slot, _) && slot >= 0 ? slot : NarrowColumns.DROPPED;
+      byField = IntStream.range(0, fields.length).toArray();
+      IntArrays.radixSortIndirect(byField, fields, /* stable= */ true);
       columns.add(column instanceof Expr.Variable ? Footprint.shared(column) : column);
     }
     return columns.indexOf(column);
   }
 
-  /** The field of each column that stores one; see {@link NarrowColumns#reset}. */
-  int[] fields() {
-    return fields;
+  /** Has some room take its columns that store a field. */
+  void assignTo(NarrowColumns narrow) {
+    narrow.reset(fields, byField);
   }
 
   int ofSlot(int slot) {
@@ -43,7 +48,7 @@ final class ColumnNumbers {
 
   /** See {@link Footprint}. */
   void addUsedTo(List<Object> used) {
-    used.addAll(List.of(this, columns, columns.elements(), fields));
+    used.addAll(List.of(this, columns, columns.elements(), fields, byField));
   }
 
   int size() {

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.store.block.Columns;
 import dev.furrow.features.expr.Types;
 import dev.furrow.features.fold.Circuit.Literals;
 import dev.furrow.features.fold.Circuit.Thresholds;
@@ -117,7 +118,7 @@ final class Comparer {
     for (int step = (keys.length + 1) >> 1; step > 0; step >>= 1) {
       for (int i = 0; i < count; i++) {
         long key = Types.orderKey(values[first + i], input.orderMask());
-        reached[i] += step & ~(int) less(key, keys[reached[i] + step - 1]);
+        reached[i] += step & ~(int) Columns.less(key, keys[reached[i] + step - 1]);
       }
     }
     for (int i = 0; i < count; i++) {
@@ -159,9 +160,4 @@ final class Comparer {
     }
   }
 
-  /** -1 if {@code a < b}, else 0, without the branch that data would make unpredictable. */
-  private static long less(long a, long b) {
-    long difference = a - b;
-    return (difference ^ ((a ^ b) & (difference ^ a))) >> 63;
-  }
 }

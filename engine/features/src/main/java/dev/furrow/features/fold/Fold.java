@@ -447,8 +447,12 @@ public final class Fold {
 
   /** False once a window's measures only seek the newest rows, and have newer than these. */
   private boolean mayChange(int window, Slice slice) {
-    PackedSlots steps = plan.steps();
-    for (int run = plan.firstRun(window); run < plan.firstRun(window + 1); run = steps.end(run)) {
+    if (plan.narrowSteps().hasAnyOf(window)) {
+      return true;
+    }
+    WindowSteps others = plan.otherSteps();
+    PackedSlots steps = others.steps();
+    for (int run = others.firstRun(window); run < others.end(window); run = steps.end(run)) {
       for (int step = steps.first(run); step < steps.end(run); step += PackedSlots.STRIDE) {
         if (steps.accumulator(run).mayChange(cells[steps.cell(step)], slice)) {
           return true;

@@ -32,14 +32,11 @@ public final class FoldPlan {
   private final Window[] windows;
 
   private final List<List<Slot>> slots;
-  private final PackedSlots steps;
+  private final WindowSteps steps;
+
+  // The same again in two parts, of which a batch of narrow columns needs nothing else.
   private final NarrowSteps narrowSteps;
-
-  /** The window and the place of each run that is not among the narrow steps. */
-  private final int[] otherRuns;
-
-  /** Where each window's steps start, and then where the last one's end. */
-  private final int[] firstRuns;
+  private final WindowSteps otherSteps;
 
   private final int cellCount;
 
@@ -68,19 +65,16 @@ public final class FoldPlan {
     columns = builder.columns;
     circuit = builder.circuit.build();
     windows = builder.slots.keySet().stream().map(Footprint::shared).toArray(Window[]::new);
-    List<PackedSlots> byWindow =
+    slots =
         builder.slots.values().stream()
-            .map(group -> PackedSlots.filtering(List.copyOf(group.values())))
+            .map(group -> PackedSlots.filtering(List.copyOf(group.values())).slots())
             .toList();
-    slots = byWindow.stream().map(PackedSlots::slots).toList();
-    steps = new PackedSlots(byWindow);
-    firstRuns = new int[windows.length + 1];
+    steps = WindowSteps.of(slots);
     cellCount = builder.cellCount;
     long[] emptyCells = new long[cellCount];
     int sets = 0;
     List<Partials.Need> needs = new ArrayList<>();
     for (int window = 0; window < windows.length; window++) {
-      firstRuns[window + 1] = firstRuns[window] + byWindow.get(window).end();
       for (Slot slot : slots.get(window)) {
         if (slot.kind() == Measure.Kind.DISTINCT) {
           emptyCells[slot.cell()] = sets++;
@@ -104,20 +98,13 @@ public final class FoldPlan {
     setCount = sets;
     partials = List.copyOf(needs);
     narrowSteps = new NarrowSteps(slots, cellCount);
-    otherRuns = findOtherRuns();
+    otherSteps =
+        WindowSteps.of(
+            slots.stream()
+                .map(all -> all.stream().filter(slot -> !NarrowSteps.has(slot)).toList())
+                .toList());
   }
 
-  private int[] findOtherRuns() {
-    IntArrayList found = new IntArrayList();
-    for (int window = 0; window < windows.length; window++) {
-      for (int run = firstRuns[window]; run < firstRuns[window + 1]; run = steps.end(run)) {
-        if (!NarrowSteps.has(steps, run)) {
-          found.addElements(found.size(), new int[] {window, run});
-        }
-      }
-    }
-    return found.toIntArray();
-  }
 
   /** The column whose strings the set in a cell holds, or null if it holds numbers. */
   @Nullable Expr textsOf(int cell) {
@@ -130,11 +117,11 @@ public final class FoldPlan {
 
   /** See {@link Footprint}. */
   public void addUsedTo(List<Object> used) {
-    used.addAll(List.of(this, windows, firstRuns, presetCells, otherRuns));
+    used.addAll(List.of(this, windows, presetCells));
     narrowSteps.addUsedTo(used);
     columns.addUsedTo(used);
     circuit.addUsedTo(used);
-    steps.addUsedTo(used);
+    otherSteps.addUsedTo(used);
     if (newerUse instanceof SummaryLayout.Use use) {
       used.addAll(List.of(use, use.pages()));
       use.steps().addUsedTo(used);
@@ -209,8 +196,7 @@ public final class FoldPlan {
     return windows;
   }
 
-  /** Those of all windows. */
-  PackedSlots steps() {
+  WindowSteps steps() {
     return steps;
   }
 
@@ -218,21 +204,17 @@ public final class FoldPlan {
     return narrowSteps;
   }
 
-  int[] otherRuns() {
-    return otherRuns;
+  WindowSteps otherSteps() {
+    return otherSteps;
   }
 
-  /** It is also where the steps of the window before end. */
-  int firstRun(int window) {
-    return firstRuns[window];
-  }
 
   List<Slot> slots(int window) {
     return slots.get(window);
   }
 
   boolean has(Measure.Kind kind) {
-    return steps.slots().stream().anyMatch(slot -> slot.kind() == kind);
+    return steps.steps().slots().stream().anyMatch(slot -> slot.kind() == kind);
   }
 
   int cellCount() {

@@ -65,7 +65,7 @@ public final class KernelWarmUp {
       outputs.add(new int[length]);
     }
     steps[3 * NarrowSteps.STRIDE + NarrowSteps.SCOPE] = 1; // It has no rows.
-    narrow.reset(new int[1]);
+    narrow.reset(new int[1], new int[1]);
     wires.reset(2);
   }
 

@@ -61,12 +61,25 @@ final class NarrowSteps {
     return has(steps.kind(run), steps.orderMask(run));
   }
 
+  static boolean has(Slot slot) {
+    return has(slot.kind(), slot.orderMask());
+  }
+
   private static boolean has(Kind kind, long orderMask) {
     return switch (kind) {
       case COUNT, SUM, SQUARES -> true;
       case MIN, MAX -> orderMask == 0;
       default -> false;
     };
+  }
+
+  boolean hasAnyOf(int window) {
+    for (int scope = 0; scope < scopeCount(); scope++) {
+      if (windowOf(scope) == window) {
+        return true;
+      }
+    }
+    return false;
   }
 
   int scopeCount() {
@@ -143,7 +156,7 @@ final class NarrowSteps {
     int add(Kind kind) {
       for (int window = 0; window < slots.size(); window++) {
         for (Slot slot : slots.get(window)) {
-          if (slot.kind() == kind && has(kind, slot.orderMask()) && takenCells.add(slot.cell())) {
+          if (slot.kind() == kind && has(slot) && takenCells.add(slot.cell())) {
             add(slot, rowsOf(slot, window));
           }
         }

@@ -51,7 +51,7 @@ public abstract sealed class Columns permits Rows, PackedRows, PackedColumns {
 
   /** See {@link Block#narrowValues}. */
   void copyNarrow(NarrowColumns target, Dictionaries codes, int from, int to, int offset) {
-    for (int i = 0; i < target.count(); i++) {
+    for (int i : target.order()) {
       if (target.field(i) == NarrowColumns.DROPPED) {
         continue;
       }

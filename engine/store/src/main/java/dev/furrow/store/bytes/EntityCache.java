@@ -211,8 +211,11 @@ public final class EntityCache {
     boolean isSame =
         headerAt(entry) >>> LENGTH_BITS == name
             && entry + Long.BYTES + key.length <= memory.byteSize();
-    for (int i = 0; isSame && i < key.length; i++) {
-      isSame = memory.get(JAVA_BYTE, entry + Long.BYTES + i) == key[i];
+    for (int i = 0; isSame && i < key.length; i += Long.BYTES) {
+      // Each word ends within the key, so the first may start in the header.
+      int length = Math.min(Long.BYTES, key.length - i);
+      long word = memory.get(Mapping.WORD, entry + i + length);
+      isSame = word >>> -(Byte.SIZE * length) == Buffer.paddedLongAt(key, i, length);
     }
     return isSame;
   }

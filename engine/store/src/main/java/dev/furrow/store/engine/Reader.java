@@ -198,6 +198,7 @@ public final class Reader implements StoreReader {
   @Override
   public boolean prefetchRecord(Summary summary, EntityKey entity) {
     prefetcher.begin();
+    prefetcher.expectOnlyRecords();
     return prefetcher.addSummary(((SummaryRun) summary).recordsOf(entity.hash()), entity);
   }
 
@@ -229,6 +230,9 @@ public final class Reader implements StoreReader {
       touched += edition == null ? table.touch() : 0;
     }
     long seen = own == null ? 0 : own.cache.touch(owners, latestOf.length, entity);
+    if (prefetcher.takeOnlyRecords() && areCached(own, latestOf.length, seen, entity)) {
+      return false;
+    }
     for (int i = 0; i < eventsOf.length; i++) {
       StoreTable table = folder.tableAt(eventsOf[i], sight);
       long since = EventFinder.EVER;
@@ -242,8 +246,7 @@ public final class Reader implements StoreReader {
       expect(table, from, to, adapted, since, Want.ALL_BLOCKS);
     }
     for (int i = 0; i < latestOf.length; i++) {
-      boolean wasSeen = i < Long.SIZE && (seen >>> i & 1) != 0;
-      if (own == null || owners[i] == 0 || !(wasSeen || own.cache.has(owners[i], entity))) {
+      if (!isCached(own, i, seen, entity)) {
         Want want = owners[i] == 0 ? Want.NEWEST_BLOCK : Want.NEWEST_BLOCK_ONCE;
         expect(
             folder.tableAt(latestOf[i], sight), Times.BEGINNING, to, sight, EventFinder.EVER, want);
@@ -254,6 +257,20 @@ public final class Reader implements StoreReader {
       atHand = prefetcher.wasOnDisk() ? null : entity;
     }
     return needsRuns;
+  }
+
+  private boolean areCached(@Nullable Cached own, int views, long seen, EntityKey entity) {
+    for (int view = 0; view < views; view++) {
+      if (!isCached(own, view, seen, entity)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isCached(@Nullable Cached own, int view, long seen, EntityKey entity) {
+    boolean wasSeen = view < Long.SIZE && (seen >>> view & 1) != 0;
+    return own != null && owners[view] != 0 && (wasSeen || own.cache.has(owners[view], entity));
   }
 
   /** Adds the runs that loads have changed since a summary, unless they changed too much of it. */

@@ -39,6 +39,9 @@ public final class Fetch extends Extents {
   /** Whether everything that the request will read was listed, so that it need not list again. */
   private boolean isComplete;
 
+  /** Whether it was prepared with only summaries' records, and has not been tried since. */
+  private boolean hasOnlyRecords;
+
   Fetch(Fetcher fetcher, MemorySegment memory, boolean hasHugePages) {
     super(memory);
     this.hasHugePages = hasHugePages;
@@ -61,6 +64,17 @@ public final class Fetch extends Extents {
 
   void noteAllListed() {
     isComplete |= isPreparing;
+  }
+
+  void noteOnlyRecords() {
+    hasOnlyRecords = isPreparing;
+  }
+
+  /** True once after that, for the request's first try. */
+  boolean takeOnlyRecords() {
+    boolean answer = hasOnlyRecords && !isPreparing;
+    hasOnlyRecords = false;
+    return answer;
   }
 
   boolean isComplete() {
@@ -159,6 +173,7 @@ public final class Fetch extends Extents {
     clear();
     missing.clear();
     isComplete = false;
+    hasOnlyRecords = false;
     takesRanges = false;
     done = null;
     fetcher.takeBack(this);

@@ -62,6 +62,18 @@ public final class Prefetcher {
     return fetch != null && fetch.isComplete();
   }
 
+  /** Says that the request expects to need nothing from the disk but the records just added. */
+  public void expectOnlyRecords() {
+    if (fetch != null) {
+      fetch.noteOnlyRecords();
+    }
+  }
+
+  /** Whether it said so, and this is its first try. If it was wrong, the next lists everything. */
+  public boolean takeOnlyRecords() {
+    return fetch != null && fetch.takeOnlyRecords() && !mayWait;
+  }
+
   public void clear() {
     count = 0;
     hasRuns = false;

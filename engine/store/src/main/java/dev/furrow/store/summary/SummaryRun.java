@@ -1,5 +1,6 @@
 package dev.furrow.store.summary;
 
+import dev.furrow.store.bytes.Health;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -27,7 +28,13 @@ public final class SummaryRun implements Summary {
   private final long[] laterFilesFrom;
   private final int tableId;
   private final long asOf;
-  private final TimeRange serves;
+
+  // Each read asks for these, and would wait for each object on the way to them.
+  private final long servesFrom;
+  private final long servesTo;
+  private final long foreseenLoad;
+  private final Health firstHealth;
+
   private volatile List<SummaryRun> supplements = List.of();
   private volatile @Nullable Object attachment;
   private volatile @Nullable BackdatedLoads backdated;
@@ -46,7 +53,10 @@ public final class SummaryRun implements Summary {
     laterFilesFrom = Arrays.stream(files).skip(1).mapToLong(SummaryFile::firstHash).toArray();
     tableId = label().tableId();
     asOf = label().asOf();
-    serves = label().serves();
+    servesFrom = label().serves().from();
+    servesTo = label().serves().to();
+    foreseenLoad = label().foreseenLoad();
+    firstHealth = files[0].health();
   }
 
   SummaryFile.Label label() {
@@ -73,8 +83,18 @@ public final class SummaryRun implements Summary {
     return tableId;
   }
 
+  /** Whether a read may try it. */
+  boolean serves(long eventTime, Sight sight) {
+    return eventTime >= servesFrom
+        && eventTime < servesTo
+        && asOf <= sight.acceptedBy()
+        && sight.importsBy() == sight.acceptedBy()
+        && isSound()
+        && suits(sight);
+  }
+
   /** Whether it can serve a sight, as far as the load that it foresaw decides that. */
-  boolean suits(Sight sight) {
+  private boolean suits(Sight sight) {
     return foreseenLoad() == 0
         || (sight.acceptedBy() >= asOf && backdate(sight.loads()).standInAt(sight.acceptedBy()));
   }
@@ -98,16 +118,16 @@ public final class SummaryRun implements Summary {
 
   @Override
   public long foreseenLoad() {
-    return label().foreseenLoad();
+    return foreseenLoad;
   }
 
   boolean isSound() {
-    for (SummaryFile file : files) {
-      if (!file.health().isUsable()) {
+    for (int file = 1; file < files.length; file++) {
+      if (!files[file].health().isUsable()) {
         return false;
       }
     }
-    return true;
+    return firstHealth.isUsable();
   }
 
   void supplementWith(SummaryRun supplement) {
@@ -173,7 +193,7 @@ public final class SummaryRun implements Summary {
 
   @Override
   public TimeRange serves() {
-    return serves;
+    return label().serves();
   }
 
   @Override

@@ -115,13 +115,9 @@ public final class SummaryShelf {
   /** The summary that a read may try, if there is one. */
   public @Nullable Summary find(int tableId, long eventTime, Sight sight) {
     List<SummaryRun> summaries = byTable.getOrDefault(tableId, List.of());
-    for (int i = 0; i < summaries.size() && sight.importsBy() == sight.acceptedBy(); i++) {
-      SummaryRun summary = summaries.get(i);
-      if (summary.serves().contains(eventTime)
-          && summary.asOf() <= sight.acceptedBy()
-          && summary.isSound()
-          && summary.suits(sight)) {
-        return summary;
+    for (int i = 0; i < summaries.size(); i++) {
+      if (summaries.get(i).serves(eventTime, sight)) {
+        return summaries.get(i);
       }
     }
     return null;
