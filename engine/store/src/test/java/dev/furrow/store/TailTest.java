@@ -93,6 +93,16 @@ class TailTest {
   }
 
   @Test
+  void aBusyEntitysSealedRowsKeepTheirVerdictsWhileTheRunsAreOnlyOnDisk() {
+    write(event(15, 7), event(20, 2), event(30, 33));
+    harness.save();
+    harness.restart();
+    write(LongStream.range(100, 1_200).mapToObj(time -> event(time, 0)).toArray(Written[]::new));
+
+    assertThat(inMemory()).contains("in doubt [33]");
+  }
+
+  @Test
   void aLateEventIsSavedAfterAMinuteUnasked() {
     write(event(15, 7));
 

@@ -69,6 +69,11 @@ public final class Predecessors {
     verdicts[row] = Verdict.FIRST;
   }
 
+  /** Goes on to a look-up of other rows, and keeps the verdicts so far. */
+  public void askAnew() {
+    asked.clear();
+  }
+
   public boolean hasQuestions() {
     return !asked.isEmpty();
   }

@@ -1,5 +1,9 @@
 package dev.furrow.store.memory;
 
+import java.util.function.IntPredicate;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import dev.furrow.store.block.PackedRows;
 import static dev.furrow.store.block.BlockHeader.CONTINUES;
 import static dev.furrow.store.block.BlockHeader.CORRECTION;
 import static dev.furrow.store.block.BlockHeader.ECHO;
@@ -20,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Sorts a busy entity's rows into the lists of its {@link Chain}, a batch at a time. Otherwise each
  * read would compare its late rows with hundreds of old blocks, until they were flushed.
  *
- * <p>It never waits for the disk. A row whose past is not in memory counts as a correction.
+ * <p>It never waits for the disk. A row whose past is neither in memory nor told by its {@linkplain
+ * Tail mark} counts as a correction, which each read of a summary must then look up.
  */
 final class ChainSettler {
   private final MemTable owner;
@@ -34,6 +39,9 @@ final class ChainSettler {
   private final Rows main = new Rows();
   private final List<Rows> scratches = List.of(extended, corrections, echoes, late, main);
 
+  /** How some of a batch's first versions relate to the rows of earlier parts. */
+  private final Int2ObjectMap<Verdict> marked = new Int2ObjectOpenHashMap<>();
+
   ChainSettler(MemTable owner, Sealer sealer, Supplier<List<Part>> streamed) {
     this.owner = owner;
     this.sealer = sealer;
@@ -42,11 +50,13 @@ final class ChainSettler {
 
   /**
    * @param batch sorted; it includes the chain's unsettled rows
+   * @param newest its other rows, with their marks
    */
-  Chain settle(EntityKey entity, Chain chain, Rows batch) {
+  Chain settle(EntityKey entity, Chain chain, Rows batch, PackedRows newest) {
     for (Rows scratch : scratches) {
       scratch.reset(batch.width(), batch.dictionaries());
     }
+    readMarks(batch, newest);
     lookUp(
         entity, new Chain(null, chain.corrections(), null, chain.late(), chain.main(), 0), batch);
     divide(batch);
@@ -67,16 +77,38 @@ final class ChainSettler {
     return bytes;
   }
 
+  private void readMarks(Rows batch, PackedRows newest) {
+    marked.clear();
+    for (int i = 0; i < newest.size(); i++) {
+      Verdict verdict = Tail.verdictOf(newest.mark(i));
+      if (verdict != Verdict.DIFFERENT) {
+        int first = batch.countBefore(newest, i, /* orSame= */ false);
+        if (verdict == Verdict.FIRST || batch.hasSameValues(first, newest, i, batch.dictionaries())) {
+          marked.put(first, verdict);
+        }
+      }
+    }
+  }
+
   private void lookUp(EntityKey entity, Chain older, Rows rows) {
     predecessors.reset(rows);
+    List<Part> earlier = streamed.get().stream().filter(part -> !part.equals(owner)).toList();
+    lookUp(entity, older, rows, row -> !marked.containsKey(row), earlier);
+    lookUp(entity, older, rows, marked::containsKey, List.of());
+  }
+
+  private void lookUp(
+      EntityKey entity, Chain older, Rows rows, IntPredicate isAsked, List<Part> earlier) {
+    predecessors.askAnew();
     for (int row = 0; row < rows.size(); row++) {
-      if (isFirstVersion(rows, row)) {
+      if (isAsked.test(row) && isFirstVersion(rows, row)) {
         predecessors.ask(row);
       }
     }
-    older.addBlocks(owner, predecessors.begin());
-    predecessors.lookUp(
-        entity, streamed.get().stream().filter(part -> !part.equals(owner)).toList());
+    if (predecessors.hasQuestions()) {
+      older.addBlocks(owner, predecessors.begin());
+      predecessors.lookUp(entity, earlier);
+    }
   }
 
   private void divide(Rows rows) {
@@ -89,6 +121,7 @@ final class ChainSettler {
     for (int row = 0; row < rows.size(); row++) {
       if (isFirstVersion(rows, row)) {
         verdict = predecessors.of(row);
+        verdict = verdict == Verdict.FIRST ? marked.getOrDefault(row, verdict) : verdict;
       } else if (verdict != Verdict.DIFFERENT) {
         boolean same = rows.hasSameValues(row - 1, rows, row, rows.dictionaries());
         verdict = same ? Verdict.SAME : Verdict.DIFFERENT;

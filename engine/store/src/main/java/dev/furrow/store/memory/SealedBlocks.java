@@ -66,7 +66,7 @@ final class SealedBlocks {
     if (settler == null) {
       settler = new ChainSettler(owner, sealer, streamed);
     }
-    return number(settler.settle(entity, chain, rows));
+    return number(settler.settle(entity, chain, rows, newest));
   }
 
   private int number(Chain chain) {

@@ -34,6 +34,10 @@ final class Tail {
     };
   }
 
+  static Verdict verdictOf(int mark) {
+    return mark == FIRST ? Verdict.FIRST : mark == SAME ? Verdict.SAME : Verdict.DIFFERENT;
+  }
+
   /** Offers all of an entity's sorted rows: mostly one block, and never an identity in two. */
   void offer(MemTable owner, PackedRows rows, BlockSet blocks) {
     int count = rows.size();
