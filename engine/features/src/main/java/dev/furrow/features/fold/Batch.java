@@ -1,8 +1,8 @@
 package dev.furrow.features.fold;
 
-import dev.furrow.store.NarrowColumns;
 import dev.furrow.features.expr.Condition;
 import dev.furrow.features.expr.ExpressionFrame;
+import dev.furrow.store.NarrowColumns;
 import dev.furrow.store.Slice;
 import java.util.Arrays;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package dev.furrow.features.fold;
 
-import java.util.stream.Stream;
 import dev.furrow.features.expr.Types;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan's filters over a batch, and hands its rows to the {@link Accumulator}s. */

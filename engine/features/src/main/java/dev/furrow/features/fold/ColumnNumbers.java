@@ -1,12 +1,12 @@
 package dev.furrow.features.fold;
 
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import dev.furrow.store.NarrowColumns;
 import dev.furrow.features.expr.Expr;
+import dev.furrow.store.NarrowColumns;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Numbers the columns that a plan reads or computes, so that no others are decoded. */
 final class ColumnNumbers {

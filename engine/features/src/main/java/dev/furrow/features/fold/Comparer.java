@@ -1,10 +1,10 @@
 package dev.furrow.features.fold;
 
-import dev.furrow.store.block.Columns;
 import dev.furrow.features.expr.Types;
 import dev.furrow.features.fold.Circuit.Literals;
 import dev.furrow.features.fold.Circuit.Thresholds;
 import dev.furrow.store.Block;
+import dev.furrow.store.block.Columns;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 
@@ -159,5 +159,4 @@ final class Comparer {
       buckets = new long[count];
     }
   }
-
 }

@@ -1,10 +1,10 @@
 package dev.furrow.features.fold;
 
-import dev.furrow.store.NarrowColumns;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Expr;
 import dev.furrow.store.Block;
 import dev.furrow.store.Dictionary;
+import dev.furrow.store.NarrowColumns;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,9 @@ final class FoldColumn {
     widened = 0;
   }
 
-  /** Appends its variable of a block's rows {@code [from, to)}, once the narrow columns have them. */
+  /**
+   * Appends its variable of a block's rows {@code [from, to)}, once the narrow columns have them.
+   */
   void append(Block block, int from, int to) {
     if (formula != null) {
       return;
@@ -141,7 +143,9 @@ final class FoldColumn {
     return isNarrow;
   }
 
-  /** The values of a narrow column, from its {@link #start} on. Past its size they are undefined. */
+  /**
+   * The values of a narrow column, from its {@link #start} on. Past its size they are undefined.
+   */
   int[] ints() {
     return narrow.values();
   }

@@ -1,6 +1,5 @@
 package dev.furrow.features.fold;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.furrow.catalog.views.Window;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Condition;
@@ -105,7 +104,6 @@ public final class FoldPlan {
                 .toList());
   }
 
-
   /** The column whose strings the set in a cell holds, or null if it holds numbers. */
   @Nullable Expr textsOf(int cell) {
     return textColumns.get(cell);
@@ -207,7 +205,6 @@ public final class FoldPlan {
   WindowSteps otherSteps() {
     return otherSteps;
   }
-
 
   List<Slot> slots(int window) {
     return slots.get(window);

@@ -1,14 +1,11 @@
 package dev.furrow.features.fold;
 
-import dev.furrow.store.NarrowColumns;
 import com.sun.management.ThreadMXBean;
-import dev.furrow.features.expr.Condition;
-import dev.furrow.features.fold.Measure.Kind;
+import dev.furrow.store.NarrowColumns;
 import dev.furrow.store.block.Vectors;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +48,8 @@ public final class KernelWarmUp {
 
   private final SplittableRandom random = new SplittableRandom(0);
   private final NarrowColumns narrow = new NarrowColumns();
-  private final FoldColumn column = new FoldColumn(new UncodedTexts(new FoldAllowance()), narrow, 0);
+  private final FoldColumn column =
+      new FoldColumn(new UncodedTexts(new FoldAllowance()), narrow, 0);
   private final Selection rows = new Selection();
   private final Selection[] scopes = {rows, new Selection()};
   private final Wires wires = new Wires();
@@ -95,7 +93,8 @@ public final class KernelWarmUp {
         call -> VectorKernels.over(vary(call), keys, pick(outputs, call), wires),
         call -> VectorKernels.equal(vary(call), keys, pick(outputs, call), wires),
         call -> VectorKernels.addSums(steps, 0, end(call), vary(call).ints(), wires, scopes, cells),
-        call -> VectorKernels.addSquares(steps, 0, end(call), vary(call).ints(), wires, scopes, cells),
+        call ->
+            VectorKernels.addSquares(steps, 0, end(call), vary(call).ints(), wires, scopes, cells),
         call ->
             VectorKernels.raiseExtremes(
                 steps, 0, end(call / 2), end(call), vary(call).ints(), wires, scopes, cells),

@@ -1,10 +1,10 @@
 package dev.furrow.features.fold;
 
-import static dev.furrow.features.fold.NarrowSteps.VALUES;
-import static dev.furrow.features.fold.NarrowSteps.STRIDE;
-import static dev.furrow.features.fold.NarrowSteps.SCOPE;
-import static dev.furrow.features.fold.NarrowSteps.COUNT_CELL;
 import static dev.furrow.features.fold.NarrowSteps.CELL;
+import static dev.furrow.features.fold.NarrowSteps.COUNT_CELL;
+import static dev.furrow.features.fold.NarrowSteps.SCOPE;
+import static dev.furrow.features.fold.NarrowSteps.STRIDE;
+import static dev.furrow.features.fold.NarrowSteps.VALUES;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.EQ;
@@ -48,7 +48,9 @@ final class VectorKernels {
         IntVector key = IntVector.broadcast(INTS, keys[i]);
         long rows = 0;
         for (int lane = 0; lane < Long.SIZE; lane += LANES) {
-          rows |= IntVector.fromArray(INTS, values, start + row + lane).compare(GT, key).toLong() << lane;
+          rows |=
+              IntVector.fromArray(INTS, values, start + row + lane).compare(GT, key).toLong()
+                  << lane;
         }
         wires.set(outputs[i], row >> 6, rows & present);
       }
@@ -65,14 +67,18 @@ final class VectorKernels {
         IntVector key = IntVector.broadcast(INTS, keys[i]);
         long rows = 0;
         for (int lane = 0; lane < Long.SIZE; lane += LANES) {
-          rows |= IntVector.fromArray(INTS, values, start + row + lane).compare(EQ, key).toLong() << lane;
+          rows |=
+              IntVector.fromArray(INTS, values, start + row + lane).compare(EQ, key).toLong()
+                  << lane;
         }
         wires.set(outputs[i], row >> 6, rows & present);
       }
     }
   }
 
-  /** Takes {@link NarrowSteps} of sums. A lane adds at most 128 narrow values, which an int holds. */
+  /**
+   * Takes {@link NarrowSteps} of sums. A lane adds at most 128 narrow values, which an int holds.
+   */
   static void addSums(
       int[] table, int from, int to, int[] values, Wires wires, Selection[] scopes, long[] cells) {
     for (int step = from; step < to; step += STRIDE) {
@@ -132,7 +138,14 @@ final class VectorKernels {
 
   /** Takes those of maximums, and from some step on those of minimums. */
   static void raiseExtremes(
-      int[] table, int from, int firstLeast, int to, int[] values, Wires wires, Selection[] scopes, long[] cells) {
+      int[] table,
+      int from,
+      int firstLeast,
+      int to,
+      int[] values,
+      Wires wires,
+      Selection[] scopes,
+      long[] cells) {
     for (int step = from; step < to; step += STRIDE) {
       Selection rows = scopes[table[step + SCOPE]];
       if (rows.isEmpty()) {

@@ -5,8 +5,8 @@ import java.util.Arrays;
 /**
  * Decision trees in one array, walked without a branch. A node with many models finds their trees
  * out of the processor's caches, so all trees go down a level at a time and their misses overlap.
- * The array has the roots, and then the next three levels of every tree, which a score sweeps. Below
- * those, each node's next three levels lie together, in about two cache lines.
+ * The array has the roots, and then the next three levels of every tree, which a score sweeps.
+ * Below those, each node's next three levels lie together, in about two cache lines.
  *
  * <p>A node is a long: a limit, the place of the first of its two children, and the slot of the row
  * to compare. The second child is taken if the slot is above the limit. A leaf has its weight for a

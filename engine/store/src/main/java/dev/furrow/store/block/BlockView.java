@@ -1,9 +1,9 @@
 package dev.furrow.store.block;
 
-import dev.furrow.store.NarrowColumns;
 import dev.furrow.core.LoadState;
 import dev.furrow.store.Block;
 import dev.furrow.store.Dictionary;
+import dev.furrow.store.NarrowColumns;
 import dev.furrow.store.Segment;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.ByteSource;

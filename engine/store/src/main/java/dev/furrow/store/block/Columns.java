@@ -1,11 +1,11 @@
 package dev.furrow.store.block;
 
-import dev.furrow.store.NarrowColumns;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.rows.Uuids;
 import dev.furrow.store.Block;
+import dev.furrow.store.NarrowColumns;
 import dev.furrow.store.bytes.Buffer;
 import java.util.Arrays;
 

@@ -6,7 +6,9 @@ import static dev.furrow.store.block.PackedColumns.NO_CELL;
 
 import dev.furrow.store.bytes.Buffer;
 
-/** Reads the body of a block with one row, as a stored view's mostly is. See {@link PackedColumns}. */
+/**
+ * Reads the body of a block with one row, as a stored view's mostly is. See {@link PackedColumns}.
+ */
 final class OnlyRow {
   private OnlyRow() {}
 

@@ -1,10 +1,10 @@
 package dev.furrow.store.block;
 
-import dev.furrow.store.NarrowColumns;
 import static dev.furrow.store.block.RowLayout.LAST_NUMBER;
 import static dev.furrow.store.block.RowLayout.NUMBER_BITS;
 
 import dev.furrow.store.Block;
+import dev.furrow.store.NarrowColumns;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -214,7 +214,6 @@ public final class PackedRows extends Columns {
   public boolean sameIdentity(int row, int other) {
     return times[row] == times[other] && compareIds(row, this, other) == 0;
   }
-
 
   /** Puts enough cells into the scratch to show all of a column's values, and counts them. */
   private int unpackDistinct(int column) {

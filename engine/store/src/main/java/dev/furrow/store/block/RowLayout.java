@@ -229,7 +229,6 @@ public final class RowLayout {
     }
   }
 
-
   /** Whether every value that a column has room for is in {@code [least, end)}. */
   boolean isWithin(int column, int least, int end) {
     return masks[column] >= 0 && bases[column] >= least && bases[column] < end - masks[column];

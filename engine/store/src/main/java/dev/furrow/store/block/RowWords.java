@@ -25,7 +25,13 @@ final class RowWords {
 
   /** Copies a narrow column of the rows {@code [from, to)}, which have one layout. */
   void copy(
-      RowLayout.Cell cell, byte[] bytes, int[] entries, int from, int to, int[] target, int offset) {
+      RowLayout.Cell cell,
+      byte[] bytes,
+      int[] entries,
+      int from,
+      int to,
+      int[] target,
+      int offset) {
     int count = to - from;
     int shift = Byte.SIZE * (cell.at() - at) + cell.shift();
     if (shift < 0 || shift + Long.bitCount(cell.mask()) > Long.SIZE) {
@@ -35,7 +41,14 @@ final class RowWords {
     }
     int low = (shift >>> 5) & 1;
     VectorUnpacker.extract(
-        halves, low * count, count, shift & 31, (int) cell.mask(), (int) cell.base(), target, offset);
+        halves,
+        low * count,
+        count,
+        shift & 31,
+        (int) cell.mask(),
+        (int) cell.base(),
+        target,
+        offset);
   }
 
   private void fill(byte[] bytes, int[] entries, int from, int count) {

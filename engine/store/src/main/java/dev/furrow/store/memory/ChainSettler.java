@@ -1,9 +1,5 @@
 package dev.furrow.store.memory;
 
-import java.util.function.IntPredicate;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import dev.furrow.store.block.PackedRows;
 import static dev.furrow.store.block.BlockHeader.CONTINUES;
 import static dev.furrow.store.block.BlockHeader.CORRECTION;
 import static dev.furrow.store.block.BlockHeader.ECHO;
@@ -12,11 +8,15 @@ import static dev.furrow.store.block.BlockHeader.SETTLED;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.store.block.Columns;
+import dev.furrow.store.block.PackedRows;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.Predecessors;
 import dev.furrow.store.block.Predecessors.Verdict;
 import dev.furrow.store.block.Rows;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +83,8 @@ final class ChainSettler {
       Verdict verdict = Tail.verdictOf(newest.mark(i));
       if (verdict != Verdict.DIFFERENT) {
         int first = batch.countBefore(newest, i, /* orSame= */ false);
-        if (verdict == Verdict.FIRST || batch.hasSameValues(first, newest, i, batch.dictionaries())) {
+        if (verdict == Verdict.FIRST
+            || batch.hasSameValues(first, newest, i, batch.dictionaries())) {
           marked.put(first, verdict);
         }
       }

@@ -1,6 +1,5 @@
 package dev.furrow.store.summary;
 
-import dev.furrow.store.bytes.Health;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -8,6 +7,7 @@ import dev.furrow.store.Loads;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Summary;
 import dev.furrow.store.TimeSet;
+import dev.furrow.store.bytes.Health;
 import dev.furrow.store.segment.HashCuts;
 import dev.furrow.store.segment.RecordFile;
 import dev.furrow.store.table.BackdatedLoads;
