@@ -68,25 +68,31 @@ public interface Aggregator {
    * which the compiler can put their few instructions.
    */
   static void finishAll(Aggregator aggregator, FeatureMeasures.Series features) {
-    if (aggregator instanceof Count count) {
-      while (features.next()) {
-        count.finish(features);
+    switch (aggregator) {
+      case Count count -> {
+        while (features.next()) {
+          count.finish(features);
+        }
       }
-    } else if (aggregator instanceof Sum sum) {
-      while (features.next()) {
-        sum.finish(features);
+      case Sum sum -> {
+        while (features.next()) {
+          sum.finish(features);
+        }
       }
-    } else if (aggregator instanceof Average average) {
-      while (features.next()) {
-        average.finish(features);
+      case Average average -> {
+        while (features.next()) {
+          average.finish(features);
+        }
       }
-    } else if (aggregator instanceof MinOrMax extreme) {
-      while (features.next()) {
-        extreme.finish(features);
+      case MinOrMax extreme -> {
+        while (features.next()) {
+          extreme.finish(features);
+        }
       }
-    } else {
-      while (features.next()) {
-        aggregator.finish(features);
+      default -> {
+        while (features.next()) {
+          aggregator.finish(features);
+        }
       }
     }
   }

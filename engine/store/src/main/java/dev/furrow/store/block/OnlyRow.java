@@ -46,10 +46,10 @@ final class OnlyRow {
 
   /** No length is over 8, so only an absent cell's nibble has both of its upper bits. */
   private static int sumOfLengths(long nibbles) {
-    long absent = (nibbles >>> 3 & nibbles >>> 2 & 0x1111_1111_1111_1111L) * NO_CELL;
+    long absent = ((nibbles >>> 3) & (nibbles >>> 2) & 0x1111_1111_1111_1111L) * NO_CELL;
     long lengths = nibbles & ~absent;
-    long pairs = (lengths & 0x0F0F_0F0F_0F0F_0F0FL) + (lengths >>> 4 & 0x0F0F_0F0F_0F0F_0F0FL);
-    return (int) (pairs * 0x0101_0101_0101_0101L >>> 56);
+    long pairs = (lengths & 0x0F0F_0F0F_0F0F_0F0FL) + ((lengths >>> 4) & 0x0F0F_0F0F_0F0F_0F0FL);
+    return (int) ((pairs * 0x0101_0101_0101_0101L) >>> 56);
   }
 
   static int nibbleOf(int column, byte[] body, int nibbles) {
