@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Splits the commonest kind of JSON message into its members: one short object of single values, in
@@ -25,7 +25,7 @@ public final class FlatJson {
     TRUE,
     FALSE,
     NULL,
-    /** Only for a splitter that has an inner one, which then has its members. */
+    /** Only where the constructor allows some. See {@link #object}. */
     OBJECT
   }
 
@@ -93,7 +93,7 @@ public final class FlatJson {
   }
 
   private final List<String> wanted;
-  private final @Nullable FlatJson inner;
+  private final List<FlatJson> inner;
   private final Map<String, Name> known = new HashMap<>();
   private final Name opening = new Name("", -1, -1);
   private final List<Name> byNumber = new ArrayList<>();
@@ -110,17 +110,17 @@ public final class FlatJson {
   private byte[] json = {};
 
   private long messages;
-  private long innerUsedIn;
+  private int objects;
   private int size;
 
   /** Takes the names that {@link #index} is to know. */
   public FlatJson(List<String> wanted) {
-    this(wanted, null);
+    this(wanted, 0);
   }
 
-  /** The same, for messages in which one value may itself be such an object. */
-  public FlatJson(List<String> wanted, @Nullable FlatJson inner) {
-    this.inner = inner;
+  /** The same, for messages in which up to so many values are themselves such objects. */
+  public FlatJson(List<String> wanted, int objects) {
+    inner = Stream.generate(() -> new FlatJson(List.of())).limit(objects).toList();
     this.wanted = wanted;
     int most = wanted.size() + MAX_OTHER_NAMES;
     names = new int[most];
@@ -140,8 +140,12 @@ public final class FlatJson {
     }
     System.arraycopy(message, offset, json, 0, length);
     WORDS.set(json, length, 0L);
+    if (wanted.isEmpty() && known.size() == names.length) {
+      forgetNames();
+    }
     messages++;
     size = 0;
+    objects = 0;
     int at = skipSpace(0);
     if (json[at] != '{') {
       return false;
@@ -155,6 +159,13 @@ public final class FlatJson {
       at = member(name, at + 1 + name.lead.length);
     } while (at != DECLINED && json[at] == ',');
     return at != DECLINED && json[at] == '}' && skipSpace(at + 1) == length;
+  }
+
+  /** Where no name is wanted more than another, the first ones must not keep later ones out. */
+  private void forgetNames() {
+    known.clear();
+    byNumber.clear();
+    opening.next = opening;
   }
 
   public int size() {
@@ -190,6 +201,15 @@ public final class FlatJson {
 
   public String text(int member) {
     return new String(json, starts[member], length(member), US_ASCII);
+  }
+
+  /** The members of a value that is an object. */
+  public FlatJson object(int member) {
+    int earlier = 0;
+    for (int before = 0; before < member; before++) {
+      earlier += kind(before) == Kind.OBJECT ? 1 : 0;
+    }
+    return inner.get(earlier);
   }
 
   /** Returns where the token after the value starts. */
@@ -267,15 +287,14 @@ public final class FlatJson {
 
   /** A brace within a text cuts that text short, so the inner splitter then declines. */
   private int endOfObject(int start) {
-    if (inner == null || innerUsedIn == messages) {
+    if (objects == inner.size()) {
       return DECLINED;
     }
-    innerUsedIn = messages;
     int last = start;
     while (json[last] != '}' && json[last] != 0) {
       last++;
     }
-    return inner.split(json, start, last + 1 - start) ? last + 1 : DECLINED;
+    return inner.get(objects++).split(json, start, last + 1 - start) ? last + 1 : DECLINED;
   }
 
   private int endOfLiteral(int start, long literal, int length) {

@@ -28,7 +28,9 @@ class GatheringInstantTest {
         - {name: shop, source: by_shop, COUNT}
         - {name: phone, source: by_phone, COUNT}
       """
-          .replace("FED", "team: t, id: id, time: at, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z")
+          .replace(
+              "FED",
+              "team: t, id: id, time: at, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z")
           .replace("COUNT", "version: 1, team: t, features: {n: {agg: count, window: 1d}}");
 
   private PaperTimeline timeline;
@@ -40,19 +42,34 @@ class GatheringInstantTest {
   private void start(Level level) {
     timeline = new PaperTimeline(level, "a");
     instants = new GatheringInstant(timeline.view, () -> nanos);
-    timeline.submit(new Command.Apply(DefinitionParser.parse(List.of(new SourceFile("test.yaml", DEFINITIONS))), null));
+    timeline.submit(
+        new Command.Apply(
+            DefinitionParser.parse(List.of(new SourceFile("test.yaml", DEFINITIONS))), null));
     fraud = serve("fraud", "'card@v1:n', 'shop@v1:n'");
     phones = serve("phones", "'phone@v1:n'");
     tickAfter(1);
   }
 
   private ModelVersion serve(String name, String features) {
-    String manifest = "{name: %s, team: t, features: [%s], model: {kind: external}}".formatted(name, features);
-    ModelSpec spec = ModelParser.parse(new SourceFile("model.yaml", manifest), null, timeline.view.catalog());
+    String manifest =
+        "{name: %s, team: t, features: [%s], model: {kind: external}}".formatted(name, features);
+    ModelSpec spec =
+        ModelParser.parse(new SourceFile("model.yaml", manifest), null, timeline.view.catalog());
     long now = timeline.view.time();
     ModelVersion version = new ModelVersion(spec, 1, name, "owner", now);
     AliasMove move =
-        new AliasMove(name, "champion", AliasMove.Kind.PROMOTE, 1, 0, now, "owner", null, false, List.of(), null);
+        new AliasMove(
+            name,
+            "champion",
+            AliasMove.Kind.PROMOTE,
+            1,
+            0,
+            now,
+            "owner",
+            null,
+            false,
+            List.of(),
+            null);
     timeline.change(new Change.AddModelVersion(version), new Change.AddAliasMove(move));
     return version;
   }

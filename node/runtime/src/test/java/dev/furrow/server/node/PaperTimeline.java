@@ -65,7 +65,10 @@ final class PaperTimeline {
 
   /** Forgets any earlier {@link #change}. */
   void submit(Command command) {
-    var _ = registry.apply(new Proposal(++time, Actor.CLUSTER, null, command, level)).result(Result.class);
+    var _ =
+        registry
+            .apply(new Proposal(++time, Actor.CLUSTER, null, command, level))
+            .result(Result.class);
     catalog = registry.catalog();
   }
 

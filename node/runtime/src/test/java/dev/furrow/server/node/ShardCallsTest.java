@@ -29,7 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Node a calls copies on b and c. Each test is one turn of its loop, so no alarm can ring meanwhile.
+ * Node a calls copies on b and c. Each test is one turn of its loop, so no alarm can ring
+ * meanwhile.
  */
 class ShardCallsTest {
   private static final int B_FIRST = 0;
@@ -53,7 +54,9 @@ class ShardCallsTest {
     ClusterIdentity identity = ClusterIdentity.generate(List.of(), 1, 1, "", false);
     LocalNode self = LocalNode.of(identity, "a", new NodeAddress("127.0.0.1", 1), "127.0.0.1", "");
     Shards none =
-        (Shards) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Shards.class}, (_, _, _) -> null);
+        (Shards)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Shards.class}, (_, _, _) -> null);
     function =
         new ShardCalls(self, new Wire(), timeline.view, none, workers, accounts)
             .binary("any", ShardCalls.Pace.INTERACTIVE, (_, _, body) -> body);
@@ -66,7 +69,8 @@ class ShardCallsTest {
   }
 
   private static Change placed(int shard, String... nodes) {
-    return new Change.PutPlacement(new ShardPlacement(shard, List.of(nodes), List.of(), List.of(), List.of()));
+    return new Change.PutPlacement(
+        new ShardPlacement(shard, List.of(nodes), List.of(), List.of(), List.of()));
   }
 
   private void onTheLoop(Runnable test) {
@@ -74,7 +78,8 @@ class ShardCallsTest {
   }
 
   private Ticket newRequest() {
-    return Ticket.forRead(accounts.ofTeam("cards"), System.nanoTime() + Duration.ofHours(1).toNanos());
+    return Ticket.forRead(
+        accounts.ofTeam("cards"), System.nanoTime() + Duration.ofHours(1).toNanos());
   }
 
   private CompletableFuture<byte[]> call(Ticket request, int shard) {
@@ -143,7 +148,8 @@ class ShardCallsTest {
 
   private final class Wire implements Transport {
     @Override
-    public CompletableFuture<byte[]> call(NodeAddress to, MessageType type, byte[] body, Duration timeout) {
+    public CompletableFuture<byte[]> call(
+        NodeAddress to, MessageType type, byte[] body, Duration timeout) {
       if (type == MessageType.PING_COPY) {
         return CompletableFuture.completedFuture(EMPTY);
       }

@@ -4,17 +4,25 @@ import dev.furrow.catalog.models.Alias;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FlatJson;
+import dev.furrow.core.Json;
 import dev.furrow.core.Times;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.DecimalNode;
+import tools.jackson.databind.node.IntNode;
+import tools.jackson.databind.node.LongNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads the commonest bodies of scores without a general parser. It belongs to one thread. */
 final class PlainScores {
-  private final FlatJson others = new FlatJson(List.of());
-  private final FlatJson json =
-      new FlatJson(List.of("entity", "entities", "alias", "reference", "include_features"), others);
+  /** With no more characters, a whole number fits in a long. */
+  private static final int LONG_DIGITS = 18;
+
+  private final FlatJson json = new FlatJson(List.of(), /* objects= */ 2);
 
   /** Null for any other body, be it right or wrong. */
   @Nullable ScoreRequest read(byte[] body) {
@@ -23,6 +31,7 @@ final class PlainScores {
     }
     EntityKey entity = null;
     Entities entities = null;
+    JsonNode inputs = null;
     String alias = Alias.CHAMPION;
     String reference = null;
     boolean includeFeatures = false;
@@ -33,8 +42,10 @@ final class PlainScores {
         entity = key;
       } else if (kind == FlatJson.Kind.OBJECT
           && name.equals("entities")
-          && otherKeys() instanceof Entities keys) {
+          && keysOf(json.object(member)) instanceof Entities keys) {
         entities = keys;
+      } else if (kind == FlatJson.Kind.OBJECT && name.equals("inputs")) {
+        inputs = inputsOf(json.object(member));
       } else if (isShortText(json, member) && name.equals("alias")) {
         alias = json.text(member);
       } else if (isShortText(json, member) && name.equals("reference")) {
@@ -51,7 +62,7 @@ final class PlainScores {
             entity,
             entities,
             alias,
-            null,
+            inputs,
             reference,
             includeFeatures,
             Times.NEVER,
@@ -66,7 +77,7 @@ final class PlainScores {
     return name.equals("include_features") || name.equals("durable") || name.equals("batch");
   }
 
-  private @Nullable Entities otherKeys() {
+  private static @Nullable Entities keysOf(FlatJson others) {
     SortedMap<String, @Nullable EntityKey> keys = new TreeMap<>();
     for (int member = 0; member < others.size(); member++) {
       EntityKey key = keyOf(others, member);
@@ -76,6 +87,34 @@ final class PlainScores {
       keys.put(others.name(member), key);
     }
     return keys.size() > Entities.MAX_TYPES ? null : new Entities(keys);
+  }
+
+  private static JsonNode inputsOf(FlatJson given) {
+    ObjectNode inputs = Json.MAPPER.createObjectNode();
+    for (int member = 0; member < given.size(); member++) {
+      String name = given.name(member);
+      switch (given.kind(member)) {
+        case TEXT -> inputs.put(name, given.text(member));
+        case NUMBER -> inputs.set(name, numberOf(given.text(member)));
+        case TRUE -> inputs.put(name, true);
+        case FALSE -> inputs.put(name, false);
+        case NULL -> inputs.putNull(name);
+        case OBJECT -> throw new IllegalStateException("an inner object has none itself");
+      }
+    }
+    return inputs;
+  }
+
+  /** Of the type that Jackson would give it. */
+  private static JsonNode numberOf(String text) {
+    if (text.contains(".")) {
+      return DecimalNode.valueOf(new BigDecimal(text));
+    }
+    if (text.length() > LONG_DIGITS) {
+      return Json.MAPPER.readTree(text);
+    }
+    long whole = Long.parseLong(text);
+    return whole == (int) whole ? IntNode.valueOf((int) whole) : LongNode.valueOf(whole);
   }
 
   /** Null unless the value is a key as it stands, which 7.5 and -0 are not. */

@@ -37,6 +37,12 @@ class PlainScoresTest {
           "7.0",
           "7.5",
           "1e3",
+          "-0.0",
+          "0.100",
+          "100.0",
+          "2147483648",
+          "-2147483648",
+          "9223372036854775807",
           "007",
           "9".repeat(30),
           "\"7.0\"",
@@ -59,6 +65,7 @@ class PlainScoresTest {
   @Test
   void whateverItReadsJacksonReadsAlike() {
     int withOtherKeys = 0;
+    int withInputs = 0;
     for (int trial = 0; trial < 100_000; trial++) {
       StringBuilder text = new StringBuilder(body());
       if (random.nextInt(3) == 0) {
@@ -69,10 +76,27 @@ class PlainScoresTest {
       byte[] body = text.toString().getBytes(UTF_8);
       if (reader.read(body) instanceof ScoreRequest read) {
         assertThat(read).as("%s", text).isEqualTo(Bodies.read(body, ScoreRequest.class));
+        // Decimals that differ only in their zeros may pass for equal.
+        assertThat(read).hasToString(Bodies.read(body, ScoreRequest.class).toString());
+        withInputs += read.inputs() == null ? 0 : 1;
         withOtherKeys += read.entities() == null ? 0 : 1;
       }
     }
-    assertThat(withOtherKeys).isGreaterThan(100);
+    assertThat(List.of(withOtherKeys, withInputs)).allMatch(count -> count > 100);
+  }
+
+  @Test
+  void itGoesOnReadingHoweverManyNamesTheTeamsUse() {
+    int read = 0;
+    for (int input = 0; input < 1_000; input++) {
+      byte[] body =
+          "{\"entity\":1,\"inputs\":{\"x%d\":1,\"y\":2}}".formatted(input).getBytes(UTF_8);
+      if (reader.read(body) instanceof ScoreRequest request) {
+        assertThat(request).isEqualTo(Bodies.read(body, ScoreRequest.class));
+        read++;
+      }
+    }
+    assertThat(read).isGreaterThan(990);
   }
 
   @Test
