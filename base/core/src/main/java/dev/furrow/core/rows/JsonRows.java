@@ -93,10 +93,14 @@ public final class JsonRows {
   public RowBatch readAll(byte[] json, Consumer<BitSet> check) {
     RowBatch.Builder rows = RowBatch.builder(reader.schema());
     int fields = reader.schema().fields().size();
-    try (JsonParser parser = parser(json, 0, json.length)) {
+    int lastLine = readFlatLines(json, rows, check);
+    try (JsonParser parser = parser(json, lastLine, json.length - lastLine)) {
       JsonToken token = parser.nextToken();
       boolean array = token == JsonToken.START_ARRAY;
-      if (array) {
+      if (rows.size() > 0) {
+        parser.skipChildren();
+      }
+      if (array || rows.size() > 0) {
         token = parser.nextToken();
       }
       for (; token != null && token != JsonToken.END_ARRAY; token = parser.nextToken()) {
@@ -109,6 +113,31 @@ public final class JsonRows {
       return rows.build();
     } catch (JacksonException e) {
       throw RowChecks.inRow(rows.size(), malformed(e));
+    } catch (FurrowException e) {
+      throw RowChecks.inRow(rows.size(), e);
+    }
+  }
+
+  /**
+   * Reads lines for as long as each is one flat object. Returns where the last of those starts, so
+   * that Jackson meets the rest as it would have.
+   */
+  private int readFlatLines(byte[] json, RowBatch.Builder rows, Consumer<BitSet> check) {
+    int fields = reader.schema().fields().size();
+    int lastLine = 0;
+    try {
+      for (int from = 0; objects.length == 0 && from < json.length; ) {
+        int end = Words.indexOf(json, from, (byte) '\n');
+        if (!flat.split(json, from, end - from)) {
+          break;
+        }
+        RowCodec.checkSize(rows.size() + 1, fields);
+        fillFlat();
+        rows.add(checked(finished(), check));
+        lastLine = from;
+        from = end + 1;
+      }
+      return lastLine;
     } catch (FurrowException e) {
       throw RowChecks.inRow(rows.size(), e);
     }
@@ -194,12 +223,14 @@ public final class JsonRows {
 
   /** Reads exactly one object, such as a Kafka record or a line of a file. */
   public Row readOne(byte[] json, int offset, int length) {
-    return objects.length == 0 && flat.split(json, offset, length)
-        ? readFlat()
-        : readAny(json, offset, length);
+    if (objects.length > 0 || !flat.split(json, offset, length)) {
+      return readAny(json, offset, length);
+    }
+    fillFlat();
+    return reader.finish();
   }
 
-  private Row readFlat() {
+  private void fillFlat() {
     reader.begin();
     namedByRow.clear();
     undeclaredInRow.clear();
@@ -219,7 +250,6 @@ public final class JsonRows {
         case OBJECT -> throw new IllegalStateException("this splitter has no inner one");
       }
     }
-    return reader.finish();
   }
 
   private Row readAny(byte[] json, int offset, int length) {

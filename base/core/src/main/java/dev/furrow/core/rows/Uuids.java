@@ -1,5 +1,6 @@
 package dev.furrow.core.rows;
 
+import static dev.furrow.core.rows.Words.EACH_BYTE;
 /**
  * Turns the canonical spelling of a UUID, in lower case and with four hyphens, into two longs and
  * back. Compared without sign, the longs are in the order of the texts. Any other spelling is
@@ -8,7 +9,6 @@ package dev.furrow.core.rows;
 public final class Uuids {
   static final int LENGTH = 36;
 
-  private static final long EACH_BYTE = 0x0101010101010101L;
   private static final long NIBBLES = 0x0F * EACH_BYTE;
   private static final long EVEN_BYTES = 0x00FF_00FF_00FF_00FFL;
   private static final long EVEN_QUARTERS = 0x0000_FFFF_0000_FFFFL;

@@ -6,6 +6,8 @@ import java.nio.ByteOrder;
 
 /** Reads and writes eight bytes of an array at once, lowest first. */
 final class Words {
+  static final long EACH_BYTE = 0x0101010101010101L;
+
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -17,6 +19,21 @@ final class Words {
 
   static void set(byte[] bytes, int at, long word) {
     WORDS.set(bytes, at, word);
+  }
+
+  /** Where a byte is next, or else the array's length. */
+  static int indexOf(byte[] bytes, int from, byte wanted) {
+    int at = from;
+    for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
+      long others = get(bytes, at) ^ (EACH_BYTE * (wanted & 0xFF));
+      if (((others - EACH_BYTE) & ~others & (EACH_BYTE << 7)) != 0) {
+        break;
+      }
+    }
+    while (at < bytes.length && bytes[at] != wanted) {
+      at++;
+    }
+    return at;
   }
 
   /** Selects from none to all eight of a word's first bytes, without a branch. */

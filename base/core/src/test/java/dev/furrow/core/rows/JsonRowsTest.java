@@ -1,5 +1,6 @@
 package dev.furrow.core.rows;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,6 +51,37 @@ class JsonRowsTest {
 
   private RowBatch read(String text) {
     return json.readAll(text.getBytes(UTF_8));
+  }
+
+  /** A blank first line leaves all the others to Jackson. */
+  @Test
+  void flatLinesAreReadAsJacksonReadsThem() {
+    List<String> lines =
+        List.of(
+            event(""),
+            event(",\"type\":\"fee\",\"amount\":1.50,\"late\":true") + "\r",
+            event(",\"type\":\"é\""),
+            event(",\"days\":1.5"),
+            event(",\"days\":1,\"days\":2"),
+            event(",\"other\":1") + event(""),
+            event(",\"days\":1,\"__deleted\":true").replace(":7", ":0"),
+            "[" + event("") + "]",
+            "{",
+            "");
+    for (String second : lines) {
+      for (String third : lines) {
+        String body = String.join("\n", lines.get(1), second, third);
+        assertThat(outcome(body)).as(body).isEqualTo(outcome("\n" + body));
+      }
+    }
+  }
+
+  private String outcome(String body) {
+    try {
+      return Arrays.toString(read(body).encode());
+    } catch (FurrowException e) {
+      return e.getMessage().replaceAll("\\(start marker.*", "");
+    }
   }
 
   @ParameterizedTest

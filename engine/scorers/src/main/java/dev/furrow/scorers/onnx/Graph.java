@@ -1,5 +1,7 @@
 package dev.furrow.scorers.onnx;
 
+import java.util.Iterator;
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -16,8 +18,22 @@ record Graph(Proto message) {
   static final long DOUBLES = 11;
 
   /** One use of an operator. */
-  record Node(Proto message) {
+  static final class Node {
     private static final int MAX_ARGUMENTS = 10_000;
+    private static final int MAX_REMEMBERED = 64;
+
+    private final Proto message;
+
+    /** Those of its first attributes. Finding one means reading the whole attribute. */
+    private final List<String> names = new ArrayList<>();
+
+    Node(Proto message) {
+      this.message = message;
+    }
+
+    Proto message() {
+      return message;
+    }
 
     String operator() {
       return message.text(4);
@@ -41,9 +57,16 @@ record Graph(Proto message) {
 
     /** An attribute that is absent holds nothing. */
     Attribute attribute(String name) {
-      return attributes()
-          .filter(attribute -> attribute.name().equals(name))
-          .reduce(new Attribute(new Proto(ByteString.EMPTY)), (_, last) -> last);
+      Attribute last = new Attribute(new Proto(ByteString.EMPTY));
+      Iterator<Attribute> all = attributes().iterator();
+      for (int i = 0; all.hasNext(); i++) {
+        Attribute next = all.next();
+        if (i == names.size() && i < MAX_REMEMBERED) {
+          names.add(next.name());
+        }
+        last = (i < names.size() ? names.get(i) : next.name()).equals(name) ? next : last;
+      }
+      return last;
     }
   }
 
