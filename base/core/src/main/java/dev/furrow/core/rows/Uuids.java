@@ -1,6 +1,7 @@
 package dev.furrow.core.rows;
 
 import static dev.furrow.core.rows.Words.EACH_BYTE;
+
 /**
  * Turns the canonical spelling of a UUID, in lower case and with four hyphens, into two longs and
  * back. Compared without sign, the longs are in the order of the texts. Any other spelling is

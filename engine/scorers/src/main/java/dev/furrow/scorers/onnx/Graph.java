@@ -1,12 +1,12 @@
 package dev.furrow.scorers.onnx;
 
-import java.util.Iterator;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.DoubleBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;

@@ -127,10 +127,12 @@ final class Chunks {
   /** Reads, only to bring it into the processor's cache, what a head's next row will need. */
   long touchNext(long head) {
     RowLayout layout = newest();
-    return EntityHead.hasRoom(head, layout.number())
-        ? NativeMemory.word(
-            (firstRowOf(head) + (EntityHead.used(head) + 1L) * layout.rowBytes() - 1) & -Long.BYTES)
-        : EntityHead.allowsSkip(head, layout.number()) ? linkOf(head) : 0;
+    if (!EntityHead.hasRoom(head, layout.number())) {
+      return EntityHead.allowsSkip(head, layout.number()) ? linkOf(head) : 0;
+    }
+    long start = firstRowOf(head) + (long) EntityHead.used(head) * layout.rowBytes();
+    return NativeMemory.word(start & -Long.BYTES)
+        + NativeMemory.word((start + layout.rowBytes() - 1) & -Long.BYTES);
   }
 
   /** The head without its newest chunk. */

@@ -20,6 +20,10 @@ final class MemEntities {
   private static final int SHAPE = Long.BYTES;
   private static final int KEY = 2 * Long.BYTES;
   private static final int LEAST_BYTES = KEY + Long.BYTES;
+
+  /** An entity beyond so many is not fetched ahead, and costs two cache misses in a row. */
+  private static final int LIKELY_SLOTS = 4;
+
   private static final int PIECE_SLOTS = 1024;
   private static final long HIGH_HALF = 0xFFFFFFFF00000000L;
 
@@ -128,7 +132,7 @@ final class MemEntities {
     long touched = 0;
     for (int i = 0; i < hashCount; i++) {
       int slot = home(hashes[i], table);
-      touched += table[slot] + table[(slot + 2) & (table.length - 1)];
+      touched += table[slot] + table[(slot + LIKELY_SLOTS - 1) & (table.length - 1)];
     }
     return touched;
   }
@@ -153,9 +157,11 @@ final class MemEntities {
   int likely(long hash) {
     long[] table = slots;
     int slot = home(hash, table);
-    long first = table[slot];
-    long second = table[(slot + 1) & (table.length - 1)];
-    return Math.max(entityIfOf(hash, first), entityIfOf(hash, second));
+    int entity = 0;
+    for (int step = 0; step < LIKELY_SLOTS; step++) {
+      entity = Math.max(entity, entityIfOf(hash, table[(slot + step) & (table.length - 1)]));
+    }
+    return entity;
   }
 
   private static int entityIfOf(long hash, long entry) {

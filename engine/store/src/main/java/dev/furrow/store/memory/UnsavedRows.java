@@ -9,8 +9,10 @@ import dev.furrow.store.block.RowLayout;
 import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What a tail has taken between two saves. Rows are copied here as they come, while they are in the
@@ -30,8 +32,9 @@ public final class UnsavedRows {
   private final IntArrayList texts = new IntArrayList();
   private final Buffer header = new Buffer();
 
-  // For each late row: its entity, the head that it gave that, and where its copy is.
+  // For each late row: its entity and its hash, the head that it gave that, and where its copy is.
   private final IntArrayList lateEntities = new IntArrayList();
+  private final LongArrayList lateHashes = new LongArrayList();
   private final LongArrayList lateHeads = new LongArrayList();
   private final LongArrayList lateCopies = new LongArrayList();
 
@@ -74,6 +77,7 @@ public final class UnsavedRows {
     for (int row = 0; row < run.size(); row++) {
       if (run.cell(Columns.TIME, row) <= lateUpTo && lateEntities.size() < most) {
         lateEntities.add(run.entities[row]);
+        lateHashes.add(run.hashes[row]);
         lateHeads.add(run.heads[row]);
         lateCopies.add(firstRow + (long) row * layout.rowBytes());
       }
@@ -82,7 +86,7 @@ public final class UnsavedRows {
   }
 
   long bytes() {
-    long ints = batches.size() + texts.size() + 5L * lateEntities.size();
+    long ints = batches.size() + texts.size() + 7L * lateEntities.size();
     return slabs.bytes() + Integer.BYTES * ints;
   }
 
@@ -95,7 +99,11 @@ public final class UnsavedRows {
     Predecessors predecessors = new Predecessors(false);
     PackedRows packed = new PackedRows();
     Rows row = new Rows();
-    for (int i = 0; i < lateEntities.size(); i++) {
+    // In the order of the files, so that look-ups share the pages of an index.
+    int[] order = IntStream.range(0, lateEntities.size()).toArray();
+    IntArrays.quickSort(
+        order, (a, b) -> Long.compareUnsigned(lateHashes.getLong(a), lateHashes.getLong(b)));
+    for (int i : order) {
       check.run();
       chunks.gatherLast(lateHeads.getLong(i), packed);
       row.reset(table.width(), table.dictionaries());
