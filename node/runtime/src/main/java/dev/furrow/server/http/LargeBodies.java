@@ -2,6 +2,8 @@ package dev.furrow.server.http;
 
 import dev.furrow.core.Futures;
 import dev.furrow.server.node.Workers;
+import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.store.pacing.Background;
 import java.util.function.Supplier;
 
 /** Keeps the work on a large request's body off the virtual threads. */
@@ -19,9 +21,15 @@ public final class LargeBodies {
    * bodies would otherwise stop every other call.
    */
   public <T> T compute(Request request, Supplier<T> work) {
-    return request.body().length < LARGE_BODY_BYTES
-        ? work.get()
-        : Futures.await(workers.slow().run(request.ticket(), work));
+    if (request.body().length < LARGE_BODY_BYTES) {
+      return work.get();
+    }
+    // Streams and other changes are never held back for the scores' sake.
+    Ticket ticket = request.ticket();
+    return Futures.await(
+        workers
+            .slow()
+            .run(ticket, ticket.onlyReads() ? work : () -> Background.BULK.call(() -> true, work)));
   }
 
   /** Does work on a request's definitions, which may be long however short they are. */

@@ -57,12 +57,8 @@ final class Door {
   /** The next job, or null if none may run now. One that is shed runs as far as its check. */
   FairQueue.@Nullable Job poll(long now) {
     boolean mayRefuse = !governor.putsWritesFirst() || queue.length() > MOST_HELD;
-    if (mayRefuse && queue.shedOne(now) instanceof FairQueue.Job shed) {
-      return shed;
-    }
-    FairQueue.Job job =
-        rests(now) ? null : queue.next(window.hasRoom(now) && queue.underWay() < MOST_ON_DISK);
-    if (job != null) {
+    FairQueue.Job job = queue.poll(now, turnsAt(now), mayRefuse);
+    if (job != null && !job.ticket().wasShed()) {
       forLoop.note(now - job.since());
       job.ticket().noteTurnOnALoop();
       // Resumed work goes first, so it waits only for stalls, which no window could cure.
@@ -93,6 +89,15 @@ final class Door {
       long from = began - restedAt > 0 ? began : restedAt;
       restedAt = now + Math.min(from - now + (long) (spent / share), LONGEST_REST_NANOS);
     }
+  }
+
+  private FairQueue.Turns turnsAt(long now) {
+    if (rests(now)) {
+      return FairQueue.Turns.NONE;
+    }
+    return window.hasRoom(now) && queue.underWay() < MOST_ON_DISK
+        ? FairQueue.Turns.ALL
+        : FairQueue.Turns.ADMITTED;
   }
 
   private boolean rests(long now) {

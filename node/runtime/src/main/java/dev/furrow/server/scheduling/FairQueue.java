@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,17 @@ final class FairQueue {
   /** What an idle team saves up. */
   private static final long CREDIT_NANOS = Duration.ofMillis(2).toNanos();
 
+  /** A flood can come faster than it is refused, and other jobs must still get turns. */
+  private static final int MOST_SHED_IN_A_ROW = 12;
+
   private static final long HALF_LIFE_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Which jobs may have a turn. */
+  enum Turns {
+    NONE,
+    ADMITTED,
+    ALL
+  }
 
   enum Kind {
     NEW,
@@ -52,9 +63,7 @@ final class FairQueue {
   private final List<Line> waiting = new ArrayList<>();
   private int fresh;
   private int underWay;
-
-  /** As {@link #shedOne} found it, for the one job that follows. */
-  private Overload.State state = Overload.State.BEARABLE;
+  private int shedInARow;
 
   /** What the busy teams have had. */
   private long level;
@@ -94,11 +103,26 @@ final class FairQueue {
 
   /** The next job, if any may run. One that is shed runs too, as far as its ticket's check. */
   @Nullable Job poll(long now) {
-    return shedOne(now) instanceof Job shed ? shed : next(true);
+    return poll(now, Turns.ALL, true);
+  }
+
+  /** The same, of only some jobs. New ones may be shed even while none gets a turn. */
+  @Nullable Job poll(long now, Turns turns, boolean mayShed) {
+    Overload.State state =
+        mayShed && overload != null && oldestNew() instanceof Job oldest
+            ? overload.judge(fresh, oldest, now)
+            : Overload.State.BEARABLE;
+    boolean sheds = state == Overload.State.OVERLOADED;
+    if (sheds && shedInARow < MOST_SHED_IN_A_ROW && shedOne(now) instanceof Job shed) {
+      return shed;
+    }
+    shedInARow = 0;
+    Job job = turns == Turns.NONE ? null : next(turns == Turns.ALL, state);
+    return job == null && sheds ? shedOne(now) : job;
   }
 
   /** The next in the fair order, of the admitted jobs and perhaps of the new ones. */
-  @Nullable Job next(boolean admitsNew) {
+  private @Nullable Job next(boolean admitsNew, Overload.State state) {
     Line next = null;
     long least = Long.MAX_VALUE;
     for (Line line : waiting) {
@@ -116,19 +140,22 @@ final class FairQueue {
     if (admittedBefore(next) instanceof Line first) {
       return taken(first, first.admitted.removeFirst());
     }
-    boolean isGrowing = state == Overload.State.GROWING;
-    state = Overload.State.BEARABLE;
-    return isGrowing && newestBefore(next) instanceof Line first
-        ? taken(first, first.fresh.removeLast())
-        : taken(next, next.fresh.removeFirst());
+    return switch (state) {
+      case BEARABLE -> taken(next, next.fresh.removeFirst());
+      case OVERLOADED -> taken(next, next.fresh.removeLast());
+      case GROWING -> {
+        Line newest = newestBefore(next);
+        yield taken(newest, newest.fresh.removeLast());
+      }
+    };
   }
 
-  private @Nullable Line newestBefore(Line next) {
-    Line first = null;
+  private Line newestBefore(Line next) {
+    Line first = next;
     for (Line line : waiting) {
       if (line.fresh.peekLast() instanceof Job job
           && mayPass(line, next)
-          && (first == null || job.since() - first.fresh.getLast().since() > 0)) {
+          && job.since() - first.fresh.getLast().since() > 0) {
         first = line;
       }
     }
@@ -153,20 +180,8 @@ final class FairQueue {
     return first;
   }
 
-  /**
-   * Under overload, a late job of a team that has lately had half as much as the usual job's team.
-   */
-  @Nullable Job shedOne(long now) {
-    if (overload == null) {
-      return null;
-    }
-    state =
-        oldestNew() instanceof Job oldest
-            ? overload.judge(fresh, oldest, now)
-            : Overload.State.BEARABLE;
-    if (state != Overload.State.OVERLOADED) {
-      return null;
-    }
+  /** A late job of a team that has lately had half as much as the usual job's team. */
+  private @Nullable Job shedOne(long now) {
     long usual = 0;
     for (Line line : waiting) {
       usual += line.spentLately * line.fresh.size() / fresh;
@@ -176,7 +191,8 @@ final class FairQueue {
           && 2 * line.spentLately >= usual
           && Overload.isLate(first, now)
           && first.ticket().shed()) {
-        overload.noteShed(now);
+        Objects.requireNonNull(overload).noteShed(now);
+        shedInARow++;
         return taken(line, line.fresh.removeFirst());
       }
     }

@@ -47,7 +47,7 @@ final class Overload {
   private static final long WARY_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** While it goes on, a queue that was clear this recently may have met only a short stall. */
-  private static final long STALL_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long STALL_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final long CLEAR_NANOS = Duration.ofMillis(2).toNanos();
   private static final long TREND_NANOS = Duration.ofMillis(75).toNanos();

@@ -100,6 +100,10 @@ public final class Ticket {
     return in.int8() == 1 ? forRead(team, System.nanoTime() + in.int64()) : forChange(team);
   }
 
+  public boolean onlyReads() {
+    return onlyReads;
+  }
+
   public Account team() {
     return team;
   }

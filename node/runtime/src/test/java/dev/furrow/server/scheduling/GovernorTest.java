@@ -98,6 +98,22 @@ class GovernorTest {
     assertThat(all.takeTally().refused).isZero();
   }
 
+  @Test
+  void aFloodThatCannotEvenBeRefusedLeavesOtherTeamsTheirTurns() {
+    SimulatedCluster cluster = new SimulatedCluster(13);
+    Callers light = cluster.add("light", 1, 0.01 * CAPACITY);
+    cluster.add("flood", 1, 20 * CAPACITY);
+    cluster.run(ofMillis(500));
+    light.takeTally();
+
+    cluster.run(ofSeconds(1));
+
+    Tally tally = light.takeTally();
+    assertThat(tally.refused).isZero();
+    assertThat(tally.answered()).isGreaterThan(CAPACITY / 200);
+    assertThat(tally.p99Millis()).isLessThan(15);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 60})
   void pausesAndBurstsAtOrdinaryLoadLoseNoRequest(int teams) {
@@ -163,7 +179,9 @@ class GovernorTest {
       Tally tally = all.takeTally();
       assertThat(tally.answered()).isGreaterThan(CAPACITY / 8);
       // The doors are overloaded one after another, and each first bears a burst's worth.
-      assertThat(second < 3 || tally.p99Millis() < 25).isTrue();
+      if (second >= 3) {
+        assertThat(tally.p99Millis()).isLessThan(25);
+      }
       whole.latencies.addAll(tally.latencies);
     }
     assertThat(whole.p99Millis()).isLessThan(50);
