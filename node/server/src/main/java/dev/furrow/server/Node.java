@@ -219,7 +219,7 @@ final class Node implements AutoCloseable {
     }
     accounts = new Accounts(metrics);
     calls = new ShardCalls(self, transport, timeline, shards, workers, accounts);
-    gathering = new GatheringInstant(timeline, System::nanoTime);
+    gathering = new GatheringInstant(timeline, shards, System::nanoTime);
     changes = new Submissions(timeline, new ChangeRate(System::nanoTime));
     annex = new Annex(timeline, shards, calls, workers);
     own(new AnnexMover(transport, timeline, shards, annex));

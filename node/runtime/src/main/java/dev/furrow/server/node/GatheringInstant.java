@@ -6,7 +6,10 @@ import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.shards.TimelineUpdate;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Level;
+import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
+import dev.furrow.replication.Shards;
+import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
@@ -19,8 +22,9 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the instant of a live score over several entity types. The copies of all its keys must
- * have that instant, and they are still applying the newest. So it is the newest tick that this
- * node has known for {@link #AGE}. Invariants:
+ * have that instant, and they may still be applying the newest. So it is the newest tick that this
+ * node has known for {@link #AGE}, or for twice as long as its own copies were seen to lack it.
+ * Invariants:
  *
  * <ul>
  *   <li>It is never before the catalog's last change, so an alias move, a load or an erasure shows
@@ -38,7 +42,37 @@ public final class GatheringInstant {
 
   private static final int TICKS_KEPT = 8;
 
-  private record Tick(long time, long heardAt) {}
+  /** Threads race on its fields, which can only make them choose a tick later. */
+  private final class Tick {
+    final long time;
+    final long heardAt = nanoTime.getAsLong();
+
+    /** This node's copies of the shards below this have the tick. */
+    private volatile int nextShard;
+
+    private volatile long lackedFor;
+
+    Tick(long time) {
+      this.time = time;
+    }
+
+    boolean isRipe(long now) {
+      long age = now - heardAt;
+      if (age >= AGE.toNanos()) {
+        return true;
+      }
+      ShardMap map = timeline.shardMap();
+      for (int shard = Math.max(nextShard, map.splits());
+          shard < map.idLimit();
+          nextShard = ++shard) {
+        if (shards.local(shard) instanceof ShardStore copy && copy.readableAt() < time) {
+          lackedFor = age;
+          return false;
+        }
+      }
+      return age >= 2 * lackedFor;
+    }
+  }
 
   /** The last few ticks of one catalog, the newest first. */
   private record Ticks(Catalog catalog, List<Tick> heard) {}
@@ -47,6 +81,7 @@ public final class GatheringInstant {
   private record Held(Catalog catalog, Set<Integer> tables) {}
 
   private final Timeline timeline;
+  private final Shards shards;
   private final LongSupplier nanoTime;
   private final Map<String, Set<Integer>> tablesByDigest = new ConcurrentHashMap<>();
   private volatile Ticks ticks = new Ticks(Catalog.EMPTY, List.of());
@@ -54,7 +89,8 @@ public final class GatheringInstant {
   /** Threads race on this, harmlessly. */
   private volatile Held held = new Held(Catalog.EMPTY, Set.of());
 
-  public GatheringInstant(Timeline timeline, LongSupplier nanoTime) {
+  public GatheringInstant(Timeline timeline, Shards shards, LongSupplier nanoTime) {
+    this.shards = shards;
     this.timeline = timeline;
     this.nanoTime = nanoTime;
     timeline.subscribe(this::hear);
@@ -65,7 +101,7 @@ public final class GatheringInstant {
     Ticks before = ticks;
     Stream<Tick> earlier =
         update.catalog() == before.catalog() ? before.heard().stream() : Stream.empty();
-    Tick tick = new Tick(update.time(), nanoTime.getAsLong());
+    Tick tick = new Tick(update.time());
     ticks =
         new Ticks(
             update.catalog(), Stream.concat(Stream.of(tick), earlier).limit(TICKS_KEPT).toList());
@@ -82,16 +118,16 @@ public final class GatheringInstant {
         || tablesToHold(catalog, version).isEmpty()) {
       return timeline.time();
     }
-    long aged = firstHeardBy(known.heard(), nanoTime.getAsLong() - AGE.toNanos()).time();
+    long aged = newestRipe(known.heard(), nanoTime.getAsLong()).time;
     return newest - aged <= LONGEST_STEP
             && timeline.proofAgeNanos(aged) < CatalogFreshness.CURRENT.toNanos()
         ? aged
         : newest;
   }
 
-  private static Tick firstHeardBy(List<Tick> heard, long moment) {
+  private static Tick newestRipe(List<Tick> heard, long now) {
     for (Tick tick : heard) {
-      if (tick.heardAt() - moment <= 0) {
+      if (tick.isRipe(now)) {
         return tick;
       }
     }

@@ -12,8 +12,13 @@ import dev.furrow.catalog.parse.ModelParser;
 import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.core.Level;
 import dev.furrow.registry.Command;
+import dev.furrow.replication.Shards;
+import dev.furrow.store.ShardStore;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class GatheringInstantTest {
@@ -39,9 +44,19 @@ class GatheringInstantTest {
   private ModelVersion phones;
   private long nanos;
 
+  /** By the node's one copy. */
+  private long applied;
+
+  private static <T> T answering(Class<T> type, Function<Object[], Object> answer) {
+    InvocationHandler handler = (_, _, arguments) -> answer.apply(arguments);
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
   private void start(Level level) {
     timeline = new PaperTimeline(level, "a");
-    instants = new GatheringInstant(timeline.view, () -> nanos);
+    ShardStore copy = answering(ShardStore.class, _ -> applied);
+    Shards shards = answering(Shards.class, arguments -> arguments[0].equals(2) ? copy : null);
+    instants = new GatheringInstant(timeline.view, shards, () -> nanos);
     timeline.submit(
         new Command.Apply(
             DefinitionParser.parse(List.of(new SourceFile("test.yaml", DEFINITIONS))), null));
@@ -88,7 +103,7 @@ class GatheringInstantTest {
   }
 
   @Test
-  void aTickIsTakenExactlyWhenItsWritersAreLetGo() {
+  void aTickIsTakenAtTheLatestWhenItsWritersAreLetGo() {
     start(Level.NEWEST);
     long earlier = tickAfter(64);
     long newest = tickAfter(64);
@@ -98,6 +113,24 @@ class GatheringInstantTest {
     pass(1);
     assertThat(instants.of(fraud)).isEqualTo(newest);
     assertThat(List.of(holdOf("by_card"), holdOf("by_shop"))).containsOnly(Duration.ofMillis(16));
+  }
+
+  @Test
+  void aTickThatIsQuicklyAppliedIsTakenSooner() {
+    start(Level.NEWEST);
+    long first = tickAfter(64);
+    pass(1);
+    applied = first;
+    assertThat(instants.of(fraud)).isEqualTo(first);
+
+    long second = tickAfter(64);
+    pass(3);
+    assertThat(instants.of(fraud)).isEqualTo(first);
+    applied = second;
+    pass(2);
+    assertThat(instants.of(fraud)).isEqualTo(first);
+    pass(1);
+    assertThat(instants.of(fraud)).isEqualTo(second);
   }
 
   @Test

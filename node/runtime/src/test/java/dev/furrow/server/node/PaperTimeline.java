@@ -41,6 +41,7 @@ final class PaperTimeline {
                   switch (method.getName()) {
                     case "subscribe" -> listeners.add((Consumer<TimelineUpdate>) arguments[0]);
                     case "catalog" -> catalog;
+                    case "shardMap" -> catalog.shardMap();
                     case "time" -> time;
                     case "proofAgeNanos" -> (long) arguments[0] < provedFrom ? Long.MAX_VALUE : 0L;
                     case "liveNodes" -> nodes();
