@@ -20,7 +20,7 @@ public record Topology(int shards, List<Member> nodes, List<List<String>> placem
   /**
    * A node of the cluster.
    *
-   * @param slow whether the cluster finds it much slower than the others
+   * @param slow whether the cluster finds it much slower than the others, or still warming up
    */
   public record Member(String name, URI url, @Nullable String zone, boolean live, boolean slow) {}
 }

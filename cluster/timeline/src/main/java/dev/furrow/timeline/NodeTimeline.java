@@ -536,6 +536,11 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   }
 
   @Override
+  public boolean isAskedLast(String node) {
+    return feed.isAskedLast(node);
+  }
+
+  @Override
   public void close() {
     pulse.close();
     member.close();

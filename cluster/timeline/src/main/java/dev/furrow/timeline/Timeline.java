@@ -124,4 +124,7 @@ public interface Timeline {
 
   /** The nodes that the leader finds much slower than the others, and why. */
   Map<String, Symptom> slowNodes();
+
+  /** Whether requests should spare a node, since it is slow or still warming up. */
+  boolean isAskedLast(String node);
 }

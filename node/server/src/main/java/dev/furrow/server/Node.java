@@ -385,6 +385,7 @@ final class Node implements AutoCloseable {
     serve(new InferenceRoutes(timeline, workers, models, scoring, rehearsals::holderRefusals));
 
     WarmUp warmUp = own(new WarmUp(self.name(), dataFolder, timeline, shards, models, evaluators));
+    timeline.watch(Symptom.COLD, () -> warmUp.hasEnded() ? null : Duration.ofSeconds(1));
     addAdministration(rehearsals, warmUp, fetchFirst);
     return new RequestTraces(
             logs, rehearsals::saveCalls, warmUp::deleteScratch, kafka::settleRejects)

@@ -188,6 +188,19 @@ public final class Roster {
     return slow.verdicts();
   }
 
+  /**
+   * The nodes that are still warming up. There are none unless most nodes can stand in for them, or
+   * the first to be warm after a full stop would get every request.
+   */
+  public List<String> coldNodes(List<String> nodes) {
+    List<String> cold =
+        nodes.stream()
+            .filter(node -> !isDead(node) && entry(node).waits.containsKey(Symptom.COLD))
+            .toList();
+    long out = nodes.stream().filter(n -> cold.contains(n) || isDead(n) || isSlow(n)).count();
+    return 2 * out < nodes.size() ? cold : List.of();
+  }
+
   public boolean isSlow(String node) {
     return slowNodes().containsKey(node);
   }

@@ -21,7 +21,9 @@ public enum Symptom {
    */
   STREAMS(Integer.MAX_VALUE, "its streams are behind"),
   /** A second while a node that is slow already fails its trials of CPU, and otherwise none. */
-  CORES(500, "it gets only a part of its cores");
+  CORES(500, "it gets only a part of its cores"),
+  /** A second until a new process has warmed up. That makes none slow, but it is asked last. */
+  COLD(Integer.MAX_VALUE, "it is warming up");
 
   private final int floorMillis;
   private final String description;

@@ -228,6 +228,11 @@ public final class Feed {
     return roll.slow();
   }
 
+  public boolean isAskedLast(String node) {
+    Update.Roll known = roll;
+    return known.slow().containsKey(node) || known.cold().contains(node);
+  }
+
   public List<Voter> voters() {
     return roll.voters();
   }

@@ -49,10 +49,9 @@ public final class Vitals {
     }
     Duration age = Duration.ofNanos(nanos - startedAt);
     recent.keySet().retainAll(waits.keySet());
-    if (age.compareTo(START) > 0) {
-      waits.forEach(
-          (kind, wait) -> recent.computeIfAbsent(kind, _ -> new RecentWaits()).add(age, wait));
-    }
+    waits.keySet().removeIf(kind -> kind != Symptom.COLD && age.compareTo(START) <= 0);
+    waits.forEach(
+        (kind, wait) -> recent.computeIfAbsent(kind, _ -> new RecentWaits()).add(age, wait));
     long gap = ThreadLocalRandom.current().nextLong(SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
     dueAt = System.nanoTime() + gap;
     return Duration.ofNanos(gap);

@@ -73,6 +73,7 @@ final class Leader {
   private final Set<String> joining = new HashSet<>();
   private List<String> dead = List.of();
   private Map<String, Symptom> slow;
+  private List<String> cold = List.of();
   private CompletableFuture<?> placing = CompletableFuture.completedFuture(null);
   private Duration hintedAt = Duration.ZERO;
 
@@ -144,7 +145,7 @@ final class Leader {
   void announce() {
     LOG.info("{} leads the registry in term {}", node.local().name(), term);
     node.whereabouts().consider(state.catalog());
-    fanout.setRoll(seats.roll(dead, slow));
+    fanout.setRoll(seats.roll(dead, slow, cold));
     hint(List.copyOf(node.peers().known().keySet()));
   }
 
@@ -283,7 +284,9 @@ final class Leader {
   }
 
   private void noteSlowness() {
-    roster.review(state.catalog().nodes().stream().map(NodeRecord::name).toList());
+    List<String> names = state.catalog().nodes().stream().map(NodeRecord::name).toList();
+    roster.review(names);
+    cold = roster.coldNodes(names);
     if (!roster.slowNodes().equals(slow)) {
       slow = roster.slowNodes();
       LOG.info("Nodes that are slow: {}", slow);
@@ -303,7 +306,7 @@ final class Leader {
         fanout.drop(name);
       }
     }
-    fanout.setRoll(seats.roll(dead, slow));
+    fanout.setRoll(seats.roll(dead, slow, cold));
     if (roster.now().minus(hintedAt).compareTo(HINT_EVERY) >= 0) {
       hintedAt = roster.now();
       hint(names.stream().filter(name -> !roster.isLive(name)).toList());

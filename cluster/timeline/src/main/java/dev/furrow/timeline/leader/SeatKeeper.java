@@ -89,7 +89,7 @@ final class SeatKeeper {
   }
 
   /** It counts a newcomer among the voters, whose node is therefore not ready yet. */
-  Update.Roll roll(List<String> dead, Map<String, Symptom> slow) {
+  Update.Roll roll(List<String> dead, Map<String, Symptom> slow, List<String> cold) {
     // The entry moves on only with the voters, since every node is told of a new roll.
     if (group.committedMembership() instanceof Membership now
         && (committed == null || !committed.voters().equals(now.voters()))) {
@@ -97,7 +97,7 @@ final class SeatKeeper {
     }
     List<Voter> seated =
         Stream.concat(group.voters().stream(), Stream.ofNullable(newcomer)).distinct().toList();
-    return new Update.Roll(dead, seated, committed, slow);
+    return new Update.Roll(dead, seated, committed, slow, cold);
   }
 
   /**

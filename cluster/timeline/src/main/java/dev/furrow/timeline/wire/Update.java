@@ -49,16 +49,19 @@ public record Update(
    * @param voters with any that is about to be one
    * @param committed null until this leader has seen a membership committed
    * @param slow why each such node is; release 0.5.0 neither reads nor sends this
+   * @param cold those that are to be asked last while they warm up; the same holds for this
    */
   public record Roll(
       List<String> dead,
       List<Voter> voters,
       @Nullable Membership committed,
-      Map<String, Symptom> slow) {
-    public static final Roll EMPTY = new Roll(List.of(), List.of(), null, Map.of());
+      Map<String, Symptom> slow,
+      List<String> cold) {
+    public static final Roll EMPTY = new Roll(List.of(), List.of(), null, Map.of(), List.of());
 
     public Roll {
       slow = Objects.requireNonNullElse(slow, Map.of());
+      cold = Objects.requireNonNullElse(cold, List.of());
     }
   }
 

@@ -13,7 +13,7 @@ class AbsencesTest {
   void aNodeIsAwayFromTheFirstRollThatMissedIt() {
     Duration away = Duration.ofSeconds(8);
     Absences absences = new Absences();
-    absences.told(new Update.Roll(List.of("n3"), List.of(), null, Map.of()), 0);
+    absences.told(new Update.Roll(List.of("n3"), List.of(), null, Map.of(), List.of()), 0);
     absences.told(null, away.toNanos());
 
     assertThat(absences.of("n3", away.toNanos())).isEqualTo(away);

@@ -27,7 +27,7 @@ class FailedCandidatesTest {
 
   private static Update.Roll roll(List<Voter> voters, List<Voter> committed) {
     return new Update.Roll(
-        List.of(), voters, new Membership(1, LogPosition.START, committed), Map.of());
+        List.of(), voters, new Membership(1, LogPosition.START, committed), Map.of(), List.of());
   }
 
   private static List<Voter> voters(String... nodes) {

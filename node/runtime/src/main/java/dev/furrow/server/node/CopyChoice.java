@@ -263,9 +263,7 @@ public final class CopyChoice {
     if (!live.contains(node) || now - peer.silentUntil < 0) {
       return Rank.DEAD;
     }
-    if (peer.isStalled(now)
-        || peer.standing.isEjected(now)
-        || timeline.slowNodes().containsKey(node)) {
+    if (peer.isStalled(now) || peer.standing.isEjected(now) || timeline.isAskedLast(node)) {
       return Rank.SLOW;
     }
     return node.equals(placement.primary()) ? Rank.PRIMARY : Rank.OTHER;

@@ -45,7 +45,7 @@ final class PaperTimeline {
                     case "time" -> time;
                     case "proofAgeNanos" -> (long) arguments[0] < provedFrom ? Long.MAX_VALUE : 0L;
                     case "liveNodes" -> nodes();
-                    case "slowNodes" -> Map.of();
+                    case "isAskedLast" -> false;
                     case "watch" -> null;
                     default -> throw new UnsupportedOperationException(method.getName());
                   });

@@ -167,7 +167,7 @@ public final class ClusterRoutes implements RouteGroup {
                         url(member),
                         member.zone(),
                         live.contains(member.name()),
-                        timeline.slowNodes().containsKey(member.name())))
+                        timeline.isAskedLast(member.name())))
             .toList(),
         map.inHashOrder().stream()
             .filter(_ -> catalog.created())
