@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.reader;
 
+import java.util.function.IntToLongFunction;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Level;
@@ -118,10 +119,10 @@ final class Bookmarks implements AutoCloseable {
   }
 
   /** How many records lie between here and those offsets, in the partitions that both read. */
-  long distanceTo(List<Integer> theirPartitions, long[] theirOffsets) {
+  long distanceTo(List<Integer> theirPartitions, IntToLongFunction theirOffsets) {
     return theirPartitions.stream()
         .filter(partitions::contains)
-        .mapToLong(partition -> Math.abs(offsets[partition] - theirOffsets[partition]))
+        .mapToLong(partition -> Math.abs(offsets[partition] - theirOffsets.applyAsLong(partition)))
         .sum();
   }
 
@@ -360,7 +361,7 @@ final class Bookmarks implements AutoCloseable {
 
   private boolean hasDoubtfulFeed(int partition, Position end) {
     for (ShardFeed feed : feeds) {
-      if (feed.nextOffsets()[partition] > offsets[partition]
+      if (feed.takes(partition) && feed.nextOffset(partition) > offsets[partition]
           && feed.epoch(partition) < end.epoch()) {
         return true;
       }
@@ -392,9 +393,9 @@ final class Bookmarks implements AutoCloseable {
   private void checkFeedsAhead(
       int partition, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
     for (ShardFeed feed : feeds) {
-      int epoch = feed.epoch(partition);
+      int epoch = feed.takes(partition) ? feed.epoch(partition) : Position.NO_EPOCH;
       for (ConsumerRecord<?, ?> record : records) {
-        if (epoch == Position.NO_EPOCH || record.offset() >= feed.nextOffsets()[partition]) {
+        if (epoch == Position.NO_EPOCH || record.offset() >= feed.nextOffset(partition)) {
           break;
         }
         if (epochOf(record) > epoch) {

@@ -159,11 +159,11 @@ final class Cursor implements AutoCloseable {
 
   /** How many records lie between this cursor and the feed. */
   long distanceTo(ShardFeed feed) {
-    return place.distanceTo(feed.partitions(), feed.nextOffsets());
+    return place.distanceTo(feed.partitions(), feed::nextOffset);
   }
 
   long distanceTo(Cursor other) {
-    return place.distanceTo(other.place.partitions(), other.place.offsets());
+    return place.distanceTo(other.place.partitions(), at -> other.place.offsets()[at]);
   }
 
   /**
@@ -185,7 +185,7 @@ final class Cursor implements AutoCloseable {
     byShard[feed.shard()] = feed;
     for (int partition : feed.partitions()) {
       if (feed.takeFoundByTime(partition)) {
-        place.lookBehind(partition, feed.nextOffsets()[partition], now);
+        place.lookBehind(partition, feed.nextOffset(partition), now);
       }
     }
   }

@@ -48,7 +48,7 @@ public final class FeedOpener {
     Map<Integer, StoredLane> stored = Futures.await(lookup.find(shard, time, schema.id(), topic));
     boolean allResume = stored.values().stream().allMatch(lane -> resumes(topic, lane.offset()));
     Map<Integer, TopicWatch.Start> starts = allResume ? Map.of() : watch.starts();
-    ShardFeed.Lanes lanes = new ShardFeed.Lanes(topic.partitionCount());
+    ShardFeed.Lanes lanes = new ShardFeed.Lanes(topic.own());
     for (int partition : topic.own()) {
       StoredLane lane = Objects.requireNonNull(stored.get(partition));
       long offset = lane.offset();
@@ -91,7 +91,7 @@ public final class FeedOpener {
               if (!stored.values().stream().allMatch(lane -> isCleared(topic, lane))) {
                 throw FurrowException.unavailable("the shard's lanes are not cleared");
               }
-              ShardFeed.Lanes lanes = new ShardFeed.Lanes(topic.partitionCount());
+              ShardFeed.Lanes lanes = new ShardFeed.Lanes(topic.own());
               stored.forEach(
                   (partition, lane) ->
                       lanes.set(

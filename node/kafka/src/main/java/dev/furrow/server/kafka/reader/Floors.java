@@ -49,6 +49,9 @@ public final class Floors {
 
   private static final int BEATS_PER_WRITE = 3;
 
+  /** Each so many nodes space a node's reports out by a further beat, for the leader's sake. */
+  private static final int NODES_PER_BEAT = 64;
+
   /** A reader that has no news still reports this often, for a new leader's sake. */
   private static final int BEATS_PER_REMINDER = 16;
 
@@ -61,6 +64,28 @@ public final class Floors {
 
   /** The two kinds of report must not mix while a level begins. */
   private record Kind(Lanes of, boolean ofStraysOnly) {}
+
+  /** How far each partition is reported. It looks at all only when the hindmost has moved. */
+  private static final class Reported {
+    private final long[] through;
+    private int hindmost;
+
+    Reported(int count) {
+      through = new long[count];
+      Arrays.fill(through, Times.BEGINNING);
+    }
+
+    long floorAfter(Report report) {
+      long before = through[hindmost];
+      report.partitions().forEach(one -> through[one] = Math.max(through[one], report.storedThrough()));
+      if (through[hindmost] > before) {
+        for (int partition = 0; partition < through.length; partition++) {
+          hindmost = through[partition] < through[hindmost] ? partition : hindmost;
+        }
+      }
+      return through[hindmost];
+    }
+  }
 
   private static final class Reader {
     final ReaderProgress progress;
@@ -78,9 +103,10 @@ public final class Floors {
   private final List<Reader> readers = new ArrayList<>();
 
   /** What this node has been told as the leader, by partition. */
-  private final Map<Kind, long[]> reported = new HashMap<>();
+  private final Map<Kind, Reported> reported = new HashMap<>();
 
   private long beat;
+  private long reportedOnBeat;
   private boolean isScheduled;
 
   public Floors(Transport transport, Timeline timeline, Shards shards) {
@@ -110,13 +136,7 @@ public final class Floors {
 
   private long floorAfter(Report report) {
     synchronized (reported) {
-      long[] all =
-          reported.computeIfAbsent(
-              new Kind(report.of(), report.ofStraysOnly()),
-              kind ->
-                  LongStream.generate(() -> Times.BEGINNING).limit(kind.of().count()).toArray());
-      report.partitions().forEach(one -> all[one] = Math.max(all[one], report.storedThrough()));
-      return Arrays.stream(all).min().orElseThrow();
+      return reported.computeIfAbsent(new Kind(report.of(), report.ofStraysOnly()), kind -> new Reported(kind.of().count())).floorAfter(report);
     }
   }
 
@@ -139,8 +159,10 @@ public final class Floors {
             .filter(one -> reminds || one.written < one.progress.through())
             .toList();
     if (!due.isEmpty()
+        && (reminds || beat - reportedOnBeat > timeline.catalog().nodes().size() / NODES_PER_BEAT)
         && timeline.leader() instanceof String name
         && timeline.catalog().findNode(name) instanceof NodeRecord leader) {
+      reportedOnBeat = beat;
       byte[] reports = Json.bytes(due.stream().map(one -> one.progress.report()).toList());
       transport
           .call(Addresses.of(leader), MessageType.FLOOR_REPORT, reports, CALL_TIMEOUT)

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.reader;
 
+import java.util.Set;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.core.Durations;
@@ -21,6 +22,14 @@ public final class Reach {
 
   /** A broker counts as reached for 6 s after its last answer, and Kafka replaces one after 9. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
+
+  /**
+   * Readers that start together are slow for want of CPU and of the brokers' time. To move their
+   * partitions would only start more of them, so each is given longer, the more they are.
+   */
+  private static final long START_NANOS_PER_READER = Duration.ofMillis(300).toNanos();
+
+  private static final int MOST_READERS_COUNTED = 100;
 
   private static final long REPEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -49,7 +58,10 @@ public final class Reach {
 
   /** Call this as a reader starts. */
   void begin() {
-    patientSince = System.nanoTime();
+    Partitions topic = timeline.catalog().findPartitions(tableId);
+    int readers = topic == null ? 0 : Set.copyOf(topic.owners().values()).size();
+    patientSince =
+        System.nanoTime() + Math.clamp(readers - 3, 0, MOST_READERS_COUNTED) * START_NANOS_PER_READER;
   }
 
   boolean isResting() {

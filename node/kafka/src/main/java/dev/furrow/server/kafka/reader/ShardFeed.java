@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.reader;
 
+import java.util.Arrays;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.LaneMark;
@@ -41,6 +42,9 @@ final class ShardFeed {
   /** Writes that take longer keep scores near their limit. */
   private static final long PROMPT_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A shard keeps each step of a watermark that lags by a second, which should stay rare. */
+  private static final long BUSY_MARK_NANOS = Duration.ofMillis(400).toNanos();
+
   private static final int MOST_WRITES = 256;
 
   /** A round ends early once it has this much for one write. */
@@ -60,33 +64,57 @@ final class ShardFeed {
    */
   record Part(int shard, Topic topic, int among) {}
 
-  /** Where a feed stands, by partition. */
-  static final class Lanes {
-    /** The tagged offset that the shard will hold after the writes made so far. */
-    private final long[] marked;
+  /** Where a feed stands in one partition. */
+  private static final class Lane {
+    final int partition;
 
-    private final long[] markedWatermark;
+    /** The tagged offset that the shard will hold after the writes made so far. */
+    long marked;
+
+    long markedWatermark;
 
     /** The first offset that the feed has not taken yet. */
-    private final long[] next;
+    long next;
 
-    private final int[] epochs;
-    private final long[] prints;
-    private final BitSet foundByTime = new BitSet();
-    private final BitSet taken = new BitSet();
+    int epoch;
+    long print;
+    boolean isFoundByTime;
+
+    /** Whether it needs a mark even if its offset stays the same. */
+    boolean isAltered;
+
+    /** Whether the next write may hold something of its records, and so must move its offset. */
+    boolean hasGiven;
+
+    Lane(int partition) {
+      this.partition = partition;
+    }
+
+    void moveTo(Position position) {
+      next = position.offset();
+      epoch = position.epoch();
+      print = position.print();
+    }
+  }
+
+  /** Only those of its own partitions, since a reader has a feed for each of a thousand shards. */
+  static final class Lanes {
+    private final int[] partitions;
+    private final Lane[] all;
     private boolean wereCleared;
 
-    Lanes(int count) {
-      marked = new long[count];
-      markedWatermark = new long[count];
-      next = new long[count];
-      epochs = new int[count];
-      prints = new long[count];
+    Lanes(List<Integer> own) {
+      partitions = own.stream().mapToInt(Integer::intValue).sorted().toArray();
+      all = Arrays.stream(partitions).mapToObj(Lane::new).toArray(Lane[]::new);
+    }
+
+    private Lane of(int partition) {
+      return all[Arrays.binarySearch(partitions, partition)];
     }
 
     /** Says that the partition starts at the first record that the broker found for a time. */
     void noteFoundByTime(int partition) {
-      foundByTime.set(partition);
+      of(partition).isFoundByTime = true;
     }
 
     void noteCleared() {
@@ -94,12 +122,10 @@ final class ShardFeed {
     }
 
     void set(int partition, long stored, Position start, long watermark) {
-      taken.set(partition);
-      marked[partition] = stored;
-      markedWatermark[partition] = watermark;
-      next[partition] = start.offset();
-      epochs[partition] = start.epoch();
-      prints[partition] = start.print();
+      Lane lane = of(partition);
+      lane.marked = stored;
+      lane.markedWatermark = watermark;
+      lane.moveTo(start);
     }
   }
 
@@ -114,16 +140,14 @@ final class ShardFeed {
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Deque<Sent> sent = new ArrayDeque<>();
 
-  /** The lanes that need a mark even if their offsets stay the same. */
-  private final BitSet altered = new BitSet();
-
   private final FreshMarks rejectMarks = new FreshMarks();
 
   private final long openedAt = System.nanoTime();
   private RowBatch.Builder rows;
   private @Nullable ChangeStamp announced;
   private long unconfirmedBytes;
-  private long writtenAt;
+  private long allMarkedAt;
+  private boolean hasAlteredLane;
   private boolean broken;
   private boolean clears;
   private long clearsSince;
@@ -145,13 +169,13 @@ final class ShardFeed {
     this.lanes = lanes;
     fedShards = part.among();
     markNanos = markInterval(part.among()).toNanos();
-    writtenAt = System.nanoTime() - markNanos;
+    allMarkedAt = System.nanoTime() - markNanos;
     rows = RowBatch.builder(schema);
     storedThrough.set(markedThrough());
   }
 
   /**
-   * How often a shard that gets no rows still hears of progress. A reader that has many shards
+   * How often a shard still hears of the progress of partitions that give it no rows. A reader that has many shards
    * tells them less often, though still well within the lag that scoring allows.
    */
   private static Duration markInterval(int shardCount) {
@@ -167,7 +191,7 @@ final class ShardFeed {
   }
 
   boolean takes(int partition) {
-    return lanes.taken.get(partition);
+    return Arrays.binarySearch(lanes.partitions, partition) >= 0;
   }
 
   /** Whether the shard's lanes were {@linkplain Recipients cleared} when the feed was opened. */
@@ -180,7 +204,7 @@ final class ShardFeed {
     if (!clears) {
       clears = true;
       clearsSince = System.nanoTime();
-      topic.own().forEach(altered::set);
+      Arrays.stream(lanes.all).forEach(this::alter);
     }
   }
 
@@ -199,48 +223,62 @@ final class ShardFeed {
 
   private long markedThrough() {
     long least = Times.NEVER;
-    for (int partition : topic.own()) {
-      least = Math.min(least, watermark(partition));
+    for (Lane lane : lanes.all) {
+      least = Math.min(least, lane.markedWatermark);
     }
     return least;
   }
 
-  long[] nextOffsets() {
-    return lanes.next;
+  private void alter(Lane lane) {
+    lane.isAltered = hasAlteredLane = true;
+  }
+
+  /** This and the next few are only for the partitions that it {@link #takes}. */
+  long nextOffset(int partition) {
+    return lanes.of(partition).next;
   }
 
   int epoch(int partition) {
-    return lanes.epochs[partition];
+    return lanes.of(partition).epoch;
   }
 
   Position position(int partition) {
-    return new Position(lanes.next[partition], epoch(partition), lanes.prints[partition]);
+    Lane lane = lanes.of(partition);
+    return new Position(lane.next, lane.epoch, lane.print);
   }
 
   long watermark(int partition) {
-    return lanes.markedWatermark[partition];
+    return lanes.of(partition).markedWatermark;
   }
 
   /** Whether the feed stands where a search by time put it. True only once. */
   boolean takeFoundByTime(int partition) {
-    boolean found = lanes.foundByTime.get(partition);
-    lanes.foundByTime.clear(partition);
+    Lane lane = lanes.of(partition);
+    boolean found = lane.isFoundByTime;
+    lane.isFoundByTime = false;
     return found;
   }
 
   /** From {@code fork} on, the broker's records are not those that this feed has taken. */
   void rewind(int partition, Position fork) {
-    if (fork.offset() <= lanes.next[partition]) {
-      lanes.next[partition] = fork.offset();
-      lanes.epochs[partition] = fork.epoch();
-      lanes.prints[partition] = fork.print();
-      altered.set(partition);
+    Lane lane = lanes.of(partition);
+    if (fork.offset() <= lane.next) {
+      lane.moveTo(fork);
+      alter(lane);
     }
   }
 
-  /** Whether the shard has yet to get the record. */
+  /**
+   * Whether the shard has yet to get the record. Ask before giving the feed anything of it, since
+   * that is what has the next write move the partition's offset.
+   */
   boolean lacks(int partition, long offset) {
-    return !broken && offset >= lanes.next[partition];
+    int at = Arrays.binarySearch(lanes.partitions, partition);
+    boolean lacks = !broken && at >= 0 && offset >= lanes.all[at].next;
+    if (lacks) {
+      lanes.all[at].hasGiven = true;
+    }
+    return lacks;
   }
 
   /** Takes a row of a record that it {@link #lacks}. */
@@ -254,7 +292,7 @@ final class ShardFeed {
     if (!snapshot.equals(announced)) {
       announced = snapshot;
       rows.add(snapshot.asRow());
-      topic.own().forEach(altered::set);
+      Arrays.stream(lanes.all).forEach(this::alter);
     }
   }
 
@@ -279,43 +317,26 @@ final class ShardFeed {
    *     pass them sooner
    */
   void endRound(Bookmarks place, long[] watermarks, Future<?> rejectsStored, long nanos) {
-    for (int partition : topic.own()) {
-      if (place.offsets()[partition] > lanes.next[partition]) {
-        lanes.next[partition] = place.offsets()[partition];
-        lanes.epochs[partition] = place.epochs()[partition];
-        lanes.prints[partition] = place.print(partition);
-      } else if (place.offsets()[partition] == lanes.next[partition]
-          && place.print(partition) != lanes.prints[partition]
-          && place.vouchesForPrint(partition)) {
-        lanes.prints[partition] = place.print(partition);
-        altered.set(partition);
-      }
+    for (Lane lane : lanes.all) {
+      follow(place, lane);
     }
-    if (rows.size() == 0
-        && !rejectMarks.hasChanges()
-        && altered.isEmpty()
-        && nanos - writtenAt < markNanos) {
+    // A mark of every partition in every write would grow with the square of the cluster.
+    boolean hasRows = rows.size() > 0 || rejectMarks.hasChanges();
+    long interval = hasRows ? Math.min(markNanos, BUSY_MARK_NANOS) : markNanos;
+    boolean marksAll = hasAlteredLane || nanos - allMarkedAt >= interval;
+    if (!hasRows && !marksAll) {
       return;
     }
     List<LaneMark> marks = new ArrayList<>();
-    for (int partition : topic.own()) {
-      long from = lanes.marked[partition];
-      long to = topic.tagged(lanes.next[partition]);
-      long watermark = Math.max(watermarks[partition], watermark(partition));
-
-      if (to != from || watermark > watermark(partition) || altered.get(partition)) {
-        int epoch = Topic.epochWithPrint(epoch(partition), lanes.prints[partition]);
-        long lineage = clears ? topic.clearedLineage(epoch) : topic.lineage(epoch);
-        long print =
-            Prints.isShort(lanes.prints[partition]) ? LaneMark.NO_PRINT : lanes.prints[partition];
-        marks.add(
-            new LaneMark(
-                partition, topic.partitionCount(), from, to, watermark, lineage, false, print));
-        lanes.marked[partition] = to;
-        lanes.markedWatermark[partition] = watermark;
+    for (Lane lane : lanes.all) {
+      if ((marksAll || lane.hasGiven) && markOf(lane, watermarks) instanceof LaneMark mark) {
+        marks.add(mark);
+        lane.marked = mark.toOffset();
+        lane.markedWatermark = mark.watermark();
+        lane.isAltered = lane.hasGiven = false;
       }
     }
-    altered.clear();
+    hasAlteredLane = false;
     if (!marks.isEmpty()) {
       ShardWrite write =
           ShardWrite.streamed(schema.id(), rows.size() == 0 ? RowBatch.EMPTY : rows.build(), marks)
@@ -324,8 +345,36 @@ final class ShardFeed {
       waiting.add(new Waiting(write, rows.bytes(), nanos, markedThrough(), rejectsStored));
       unconfirmedBytes += rows.bytes();
       rows = rows.size() == 0 ? rows : RowBatch.Builder.like(write.rows());
-      writtenAt = nanos;
+      allMarkedAt = marksAll || marks.size() == lanes.all.length ? nanos : allMarkedAt;
     }
+  }
+
+  private void follow(Bookmarks place, Lane lane) {
+    int partition = lane.partition;
+    if (place.offsets()[partition] > lane.next) {
+      lane.next = place.offsets()[partition];
+      lane.epoch = place.epochs()[partition];
+      lane.print = place.print(partition);
+    } else if (place.offsets()[partition] == lane.next
+        && place.print(partition) != lane.print
+        && place.vouchesForPrint(partition)) {
+      lane.print = place.print(partition);
+      alter(lane);
+    }
+  }
+
+  /** Null if the shard would learn nothing from it. */
+  private @Nullable LaneMark markOf(Lane lane, long[] watermarks) {
+    long to = topic.tagged(lane.next);
+    long watermark = Math.max(watermarks[lane.partition], lane.markedWatermark);
+    if (to == lane.marked && watermark == lane.markedWatermark && !lane.isAltered) {
+      return null;
+    }
+    int epoch = Topic.epochWithPrint(lane.epoch, lane.print);
+    long lineage = clears ? topic.clearedLineage(epoch) : topic.lineage(epoch);
+    long print = Prints.isShort(lane.print) ? LaneMark.NO_PRINT : lane.print;
+    return new LaneMark(
+        lane.partition, topic.partitionCount(), lane.marked, to, watermark, lineage, false, print);
   }
 
   /** Sends what may be sent, and takes in the receipts that have come. */

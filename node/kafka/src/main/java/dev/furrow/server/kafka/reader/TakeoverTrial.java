@@ -101,7 +101,7 @@ public final class TakeoverTrial implements Destination {
 
   @Override
   public ShardFeed open(ShardFeed.Part part) {
-    ShardFeed.Lanes lanes = new ShardFeed.Lanes(start.length);
+    ShardFeed.Lanes lanes = new ShardFeed.Lanes(part.topic().own());
     for (int partition : part.topic().own()) {
       Position position = new Position(start[partition], Position.NO_EPOCH);
       lanes.set(partition, LaneMark.NO_OFFSET, position, Times.BEGINNING);

@@ -138,6 +138,8 @@ final class OneShardNode implements AutoCloseable {
   Uuid topicId = Uuid.ONE_UUID;
   private PendingPromises confirmations = new PendingPromises();
 
+  private int marksWritten;
+
   OneShardNode(Path folder, ModelTopic topic, Random random, Level level) {
     this.topic = topic;
     this.random = random;
@@ -286,6 +288,10 @@ final class OneShardNode implements AutoCloseable {
     return evaluator.train(plan, catalog, store, EntityKey.of(entity), time, now(), Inputs.NONE);
   }
 
+  synchronized int marksWritten() {
+    return marksWritten;
+  }
+
   void flush() {
     store.flush().join();
   }
@@ -294,8 +300,8 @@ final class OneShardNode implements AutoCloseable {
   boolean read(int polls) {
     Cursor reader = take(polls);
     assertThat(reader.pump()).as("broken feeds").isEmpty();
-    long[] next = reader.feeds().getFirst().nextOffsets();
-    return IntStream.range(0, next.length).allMatch(at -> next[at] == topic.end(at));
+    ShardFeed feed = reader.feeds().getFirst();
+    return IntStream.range(0, topic.partitions()).allMatch(at -> feed.nextOffset(at) == topic.end(at));
   }
 
   /** The bad records are filed, but the shard gets nothing. */
@@ -478,7 +484,7 @@ final class OneShardNode implements AutoCloseable {
             status);
     Cursor opened =
         new Cursor(context, topic.consumer(random, 6), new Fetches(() -> 0), ShardMap.of(1));
-    ShardFeed.Lanes lanes = new ShardFeed.Lanes(topic.partitions());
+    ShardFeed.Lanes lanes = new ShardFeed.Lanes(described.own());
     for (int partition : described.own()) {
       if (marks.get(partition) instanceof LaneMark last) {
         lanes.set(
@@ -505,6 +511,7 @@ final class OneShardNode implements AutoCloseable {
         !write.overlooks(erased, Times.NEVER)
             && store.apply(store.position() + 1, now() + 1, ShardWrite.decode(logged));
     write.marks().forEach(mark -> marks.put(mark.lane(), mark));
+    marksWritten += write.marks().size();
     pass(1);
     return completedFuture(new Receipt(now(), applied));
   }

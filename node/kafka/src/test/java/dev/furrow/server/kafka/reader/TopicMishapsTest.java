@@ -2,6 +2,7 @@ package dev.furrow.server.kafka.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import com.sun.management.ThreadMXBean;
 import dev.furrow.core.Level;
 import dev.furrow.core.TimeRange;
@@ -64,6 +65,24 @@ class TopicMishapsTest {
     assertThat(LongStream.range(1, 60).mapToObj(borrower -> amount(borrower, node.now())))
         .as("corrected amounts")
         .containsOnly("7");
+  }
+
+  @Test
+  void aWriteMovesTheOffsetsOfItsOwnRecordsAndLeavesMostOtherPartitionsForLater() {
+    IntStream.range(0, 30).forEach(_ -> topic.grow());
+    defineSource("");
+    catchUp();
+    for (int write = 1; write <= 100; write++) {
+      node.pass(Times.MILLISECOND);
+      send(write, DAY_AGO, 1);
+      catchUp();
+    }
+    assertThat(node.marksWritten()).isLessThan(100 * topic.partitions() / 2);
+
+    node.post(row(100, DAY_AGO, 7));
+    node.restartReader();
+    catchUp();
+    assertThat(amount(100, node.now())).as("a record is not read again").isEqualTo("7");
   }
 
   @Test
