@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * drained, since it makes every shard stale.
  */
 final class Consumers {
+  /** A reader tells every shard of each of its partitions at once, and so many take 2 MB. */
+  private static final int MARKS_PER_READER = 40_000;
+
   private final Catalog catalog;
   private final Roster roster;
   private final Predicate<String> keepsUp;
@@ -88,6 +91,7 @@ final class Consumers {
 
   private final class Plan {
     private final Partitions topic;
+    private final int mostReaders;
     private final Map<Integer, String> owners;
     private final Map<Integer, String> trials = new TreeMap<>();
     private final Set<String> proven = new HashSet<>();
@@ -109,6 +113,8 @@ final class Consumers {
 
     Plan(Partitions topic) {
       this.topic = topic;
+      long marks = (long) topic.count() * catalog.placements().size();
+      mostReaders = (int) Math.max(topic.demand().readers(), Math.ceilDiv(marks, MARKS_PER_READER));
       owners = new TreeMap<>(topic.owners());
       owners.values().forEach(ofTopic::add);
       proven.addAll(owners.values());
@@ -150,7 +156,7 @@ final class Consumers {
     }
 
     private void spread() {
-      while (readers.size() > topic.demand().readers() && willing.containsAll(readers)) {
+      while (readers.size() > mostReaders && willing.containsAll(readers)) {
         readers.remove(Collections.max(readers, comparingInt(total::of)));
       }
       Set<String> staying = new HashSet<>(readers);
@@ -258,7 +264,7 @@ final class Consumers {
     }
 
     private boolean mayRead(String node) {
-      return readers.contains(node) || readers.size() < topic.demand().readers();
+      return readers.contains(node) || readers.size() < mostReaders;
     }
 
     private String ablest() {

@@ -9,6 +9,7 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.Demand;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
+import dev.furrow.catalog.shards.ShardPlacement;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -160,6 +161,20 @@ class ConsumersTest {
       topic = after(topic, all);
       assertThat(Set.copyOf(topic.owners().values())).hasSize(readers);
     }
+  }
+
+  @Test
+  void aQuietTopicWithManyPartitionsAndShardsKeepsEnoughReadersForItsMarks() {
+    IntStream.range(0, 1_000)
+        .forEach(
+            shard ->
+                catalog =
+                    catalog.with(List.of(new Change.PutPlacement(ShardPlacement.unplaced(shard)))));
+    String[] all = IntStream.range(0, 40).mapToObj(i -> "n" + i).toArray(String[]::new);
+
+    Partitions quiet = after(loaded(start(800, all), 1), all);
+
+    assertThat(Set.copyOf(quiet.owners().values())).hasSize(20);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import java.util.function.IntToLongFunction;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Level;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -361,7 +361,8 @@ final class Bookmarks implements AutoCloseable {
 
   private boolean hasDoubtfulFeed(int partition, Position end) {
     for (ShardFeed feed : feeds) {
-      if (feed.takes(partition) && feed.nextOffset(partition) > offsets[partition]
+      if (feed.takes(partition)
+          && feed.nextOffset(partition) > offsets[partition]
           && feed.epoch(partition) < end.epoch()) {
         return true;
       }

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 
 /**
  * Tells every shard a ranged topic's <em>floor</em>, the least watermark of all its partitions. A
@@ -77,7 +76,9 @@ public final class Floors {
 
     long floorAfter(Report report) {
       long before = through[hindmost];
-      report.partitions().forEach(one -> through[one] = Math.max(through[one], report.storedThrough()));
+      report
+          .partitions()
+          .forEach(one -> through[one] = Math.max(through[one], report.storedThrough()));
       if (through[hindmost] > before) {
         for (int partition = 0; partition < through.length; partition++) {
           hindmost = through[partition] < through[hindmost] ? partition : hindmost;
@@ -136,7 +137,10 @@ public final class Floors {
 
   private long floorAfter(Report report) {
     synchronized (reported) {
-      return reported.computeIfAbsent(new Kind(report.of(), report.ofStraysOnly()), kind -> new Reported(kind.of().count())).floorAfter(report);
+      return reported
+          .computeIfAbsent(
+              new Kind(report.of(), report.ofStraysOnly()), kind -> new Reported(kind.of().count()))
+          .floorAfter(report);
     }
   }
 

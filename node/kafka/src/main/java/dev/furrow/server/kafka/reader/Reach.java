@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import java.util.Set;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.core.Durations;
@@ -10,6 +9,7 @@ import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +61,8 @@ public final class Reach {
     Partitions topic = timeline.catalog().findPartitions(tableId);
     int readers = topic == null ? 0 : Set.copyOf(topic.owners().values()).size();
     patientSince =
-        System.nanoTime() + Math.clamp(readers - 3, 0, MOST_READERS_COUNTED) * START_NANOS_PER_READER;
+        System.nanoTime()
+            + Math.clamp(readers - 3, 0, MOST_READERS_COUNTED) * START_NANOS_PER_READER;
   }
 
   boolean isResting() {

@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import java.util.Arrays;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.LaneMark;
@@ -17,7 +16,7 @@ import dev.furrow.server.kafka.client.Topic;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -175,8 +174,8 @@ final class ShardFeed {
   }
 
   /**
-   * How often a shard still hears of the progress of partitions that give it no rows. A reader that has many shards
-   * tells them less often, though still well within the lag that scoring allows.
+   * How often a shard still hears of the progress of partitions that give it no rows. A reader that
+   * has many shards tells them less often, though still well within the lag that scoring allows.
    */
   private static Duration markInterval(int shardCount) {
     return Duration.ofMillis(Math.clamp(shardCount, 200, 1_000));

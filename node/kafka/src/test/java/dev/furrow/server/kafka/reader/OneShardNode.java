@@ -301,7 +301,8 @@ final class OneShardNode implements AutoCloseable {
     Cursor reader = take(polls);
     assertThat(reader.pump()).as("broken feeds").isEmpty();
     ShardFeed feed = reader.feeds().getFirst();
-    return IntStream.range(0, topic.partitions()).allMatch(at -> feed.nextOffset(at) == topic.end(at));
+    return IntStream.range(0, topic.partitions())
+        .allMatch(at -> feed.nextOffset(at) == topic.end(at));
   }
 
   /** The bad records are filed, but the shard gets nothing. */

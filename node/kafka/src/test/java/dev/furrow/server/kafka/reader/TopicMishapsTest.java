@@ -2,7 +2,6 @@ package dev.furrow.server.kafka.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import com.sun.management.ThreadMXBean;
 import dev.furrow.core.Level;
 import dev.furrow.core.TimeRange;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
