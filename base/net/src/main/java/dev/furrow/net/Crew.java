@@ -45,6 +45,11 @@ public final class Crew implements EventExecutorChooserFactory {
       return place < crew.working && !isPressed ? crew.loopAt(place) : crew.anyLoop();
     }
 
+    /** Whether more loops would be put to work if these were pressed. */
+    public boolean hasReserves() {
+      return crew.working < crew.size();
+    }
+
     int place() {
       return place;
     }

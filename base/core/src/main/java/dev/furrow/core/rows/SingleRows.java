@@ -2,6 +2,7 @@ package dev.furrow.core.rows;
 
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.FieldType;
 
 /** The bytes of one row of a log, which has a numeric id and is no retraction. */
 public final class SingleRows {
@@ -10,6 +11,14 @@ public final class SingleRows {
   private static final int TEXT = 2;
 
   private SingleRows() {}
+
+  public static boolean[] areTexts(TableSchema table) {
+    boolean[] areTexts = new boolean[table.fields().size()];
+    for (int field = 0; field < areTexts.length; field++) {
+      areTexts[field] = table.fields().get(field).type().equals(FieldType.STRING);
+    }
+    return areTexts;
+  }
 
   /** Fields are written by position, so a release that has more of them reads it too. */
   public static void write(Row row, boolean[] areTexts, Bytes.Writer out) {

@@ -1,8 +1,8 @@
 package dev.furrow.server.decisions;
 
-import dev.furrow.core.ShardMap;
+import dev.furrow.core.Bytes;
 import dev.furrow.core.rows.Row;
-import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.SingleRows;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.ShardBudget;
 import java.util.ArrayList;
@@ -13,53 +13,54 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a thread puts its entries, of whatever shard. Threads that share a batch spend most of
- * their time passing its cache lines back and forth.
+ * Where a thread puts its entries, of whatever shard. They lie end to end, since a batch's columns
+ * would be out of the processor's caches for each, and threads that share one pass its cache lines
+ * back and forth.
  */
 final class Intake {
   /** Rows count as unstored once they fill a bundle, or are taken. */
   private static final int BUNDLE_BYTES = 128 << 10;
 
   /**
-   * @param bytes what was added to the count of unstored bytes
+   * @param rows for each its shard, and then its {@linkplain SingleRows bytes}. Their length was
+   *     added to the count of unstored bytes.
    * @param stored by shard, to complete once its rows of these are stored
    */
-  record Bundle(
-      RowBatch rows, long bytes, ShardMap map, Map<Integer, CompletableFuture<Void>> stored) {}
+  record Bundle(byte[] rows, Map<Integer, CompletableFuture<Void>> stored) {}
 
   private final ShardBudget unstored;
-  private final TableSchema table;
+  private final boolean[] areTexts;
   private final Row row;
   private final Spool.@Nullable Pen pen;
   private List<Bundle> bundles = new ArrayList<>();
-  private RowBatch.@Nullable Builder rows;
+  private Bytes.Writer rows = new Bytes.Writer();
   private Map<Integer, CompletableFuture<Void>> stored = new HashMap<>();
-  private int lastSize;
-  private ShardMap map = ShardMap.of(1);
 
   Intake(TableSchema table, ShardBudget unstored, Spool.@Nullable Pen pen) {
     this.pen = pen;
-    this.table = table;
-    row = new Row(table.fields().size());
+    areTexts = SingleRows.areTexts(table);
+    row = new Row(areTexts.length);
     this.unstored = unstored;
   }
 
-  synchronized CompletableFuture<Void> add(Logged entry, ShardMap newest) {
-    if (!newest.equals(map)) {
-      bundle();
-      map = newest;
-    }
-    int shard = map.shardOf(entry.entity());
+  /** If it throws, the entry is in neither the spool nor a bundle. */
+  @SuppressWarnings("ByteBufferBackingArray") // A writer allocates its own.
+  synchronized CompletableFuture<Void> add(Logged entry, int shard) {
     entry.writeTo(row);
-    if (pen != null) {
-      pen.write(shard, row);
-    }
-    if (rows == null) {
-      rows = new RowBatch.Builder(table.types(), lastSize + lastSize / 4);
+    int start = rows.size();
+    try {
+      SingleRows.write(row, areTexts, rows.varint(shard));
+      if (pen != null) {
+        pen.write(rows.reserve(0).array(), start, rows.size() - start);
+      }
+    } catch (RuntimeException refusal) {
+      rows.reserve(0).position(start);
+      throw refusal;
     }
     CompletableFuture<Void> done = stored.computeIfAbsent(shard, _ -> new CompletableFuture<>());
-    if (rows.add(row).bytes() > BUNDLE_BYTES) {
+    if (rows.size() > BUNDLE_BYTES) {
       bundle();
+      rows = new Bytes.Writer();
     }
     return done;
   }
@@ -72,11 +73,10 @@ final class Intake {
   }
 
   private void bundle() {
-    if (rows != null) {
-      unstored.addUnsorted(rows.bytes());
-      lastSize = rows.size();
-      bundles.add(new Bundle(rows.build(), rows.bytes(), map, stored));
-      rows = null;
+    if (rows.size() > 0) {
+      unstored.addUnsorted(rows.size());
+      bundles.add(new Bundle(rows.toArray(), stored));
+      rows.clear();
       stored = new HashMap<>();
     }
   }

@@ -1,12 +1,15 @@
 package dev.furrow.server.decisions;
 
+import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.StreamBeat;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.SingleRows;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.ShardBudget;
 import dev.furrow.replication.Shards;
@@ -125,7 +128,7 @@ public final class ShardedLog<T extends Logged> {
               + ", or closing; try another node");
     }
     Intake intake = intakes[(int) (Thread.currentThread().threadId() % INTAKES)];
-    return intake.add(entry, timeline.shardMap());
+    return intake.add(entry, shard);
   }
 
   /** Sends what has gathered for an entry's shard without waiting for the interval. */
@@ -263,12 +266,12 @@ public final class ShardedLog<T extends Logged> {
   }
 
   private void sortOut(Intake.Bundle bundle) {
-    RowBatch rows = bundle.rows();
-    for (int row = 0; row < rows.size(); row++) {
-      outbox(bundle.map().shardOf(rows.entityHash(row))).add(rows, row);
+    Row row = new Row(table.fields().size());
+    for (Bytes.Reader rows = new Bytes.Reader(bundle.rows()); rows.remaining() > 0; ) {
+      outbox((int) rows.varint()).add(SingleRows.read(rows, row));
     }
     bundle.stored().forEach((shard, stored) -> outbox(shard).endBundle(stored));
-    unstored.addUnsorted(-bundle.bytes());
+    unstored.addUnsorted(-bundle.rows().length);
   }
 
   private Outbox outbox(int shard) {
@@ -313,11 +316,11 @@ public final class ShardedLog<T extends Logged> {
       this.shard = shard;
     }
 
-    void add(RowBatch from, int row) {
+    void add(Row row) {
       if (rows == null) {
-        rows = new RowBatch.Builder(from.types(), lastSize + lastSize / 4);
+        rows = new RowBatch.Builder(table.types(), lastSize + lastSize / 4);
       }
-      rows.add(from, row);
+      rows.add(row);
     }
 
     /** A bundle's rows go in one write, so that one future can stand for them. */

@@ -2,7 +2,6 @@ package dev.furrow.server.decisions;
 
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
-import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
@@ -146,21 +145,14 @@ final class Spool {
 
   /** For one thread at a time, under a lock that {@link Backlog#waiting} takes. */
   final class Pen {
-    private final boolean[] areTexts = new boolean[table.fields().size()];
     private Bytes.Writer record = new Bytes.Writer();
     private @Nullable Sheet sheet;
     private int at;
     private int end;
 
-    Pen() {
-      for (int field = 0; field < areTexts.length; field++) {
-        areTexts[field] = table.fields().get(field).type().equals(FieldType.STRING);
-      }
-    }
-
-    /** Throws OVERLOADED if no sheet is ready. */
-    void write(int shard, Row row) {
-      SingleRows.write(row, areTexts, SpoolFile.begin(record, shard));
+    /** Takes an entry's shard and row. Throws OVERLOADED if no sheet is ready. */
+    void write(byte[] entry, int from, int count) {
+      SpoolFile.begin(record).raw(entry, from, count);
       int length = record.size();
       Sheet own = sheet == null || sheet.isSealed() || at + length > end ? claim(length) : sheet;
       own.put(at, SpoolFile.finish(record, own.salt), length);

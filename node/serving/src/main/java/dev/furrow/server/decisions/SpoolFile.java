@@ -35,10 +35,10 @@ record SpoolFile(Path path) {
     return path.getFileName().toString().hashCode();
   }
 
-  /** Makes a record's start all that the buffer has. The row goes next. */
-  static Bytes.Writer begin(Bytes.Writer record, int shard) {
+  /** Makes a record's start all that the buffer has. The body goes next. */
+  static Bytes.Writer begin(Bytes.Writer record) {
     record.clear();
-    return record.int64(0).varint(shard);
+    return record.int64(0);
   }
 
   /** Completes the record, and returns the array that starts with it. */
@@ -80,7 +80,7 @@ record SpoolFile(Path path) {
     Bytes.Writer all = new Bytes.Writer();
     Bytes.Writer record = new Bytes.Writer();
     for (Entry entry : entries) {
-      begin(record, entry.shard).raw(entry.row, 0, entry.row.length);
+      begin(record).varint(entry.shard).raw(entry.row, 0, entry.row.length);
       all.raw(finish(record, salt()), 0, record.size());
     }
     Files.write(path, all.toArray(), StandardOpenOption.CREATE_NEW);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class IntakeBenchmark {
   private static final int THREADS = 8;
   private static final int EACH = 5_000 * Integer.getInteger("furrow.seconds", 10);
+  private static final String DIGEST = "0123456789abcdef".repeat(4);
   private static final ShardMap MAP = ShardMap.of(12);
 
   private final List<Intake> intakes = new ArrayList<>();
@@ -81,33 +82,11 @@ class IntakeBenchmark {
   }
 
   private static void add(Intake intake, long[] nanos, int first) {
-    String digest = "0123456789abcdef".repeat(4);
     for (int i = 0; i < EACH; i++) {
       EntityKey entity = EntityKey.of(first + i);
-      var decision =
-          new Decision(
-              DecisionId.next(entity, i),
-              entity,
-              null,
-              i,
-              Decision.Outcome.ANSWERED,
-              "credit_risk",
-              "champion",
-              1,
-              digest,
-              0.5,
-              null,
-              12,
-              "checkout",
-              null,
-              null,
-              null,
-              null,
-              null,
-              true,
-              false);
+      var decision = decisionAbout(entity, i);
       long began = System.nanoTime();
-      var _ = intake.add(decision, MAP);
+      var _ = intake.add(decision, MAP.shardOf(entity));
       nanos[first + i] = System.nanoTime() - began;
       if (i % 320 == 0) {
         var _ = intake.takeAll();
@@ -116,5 +95,29 @@ class IntakeBenchmark {
         LockSupport.parkNanos(950_000);
       }
     }
+  }
+
+  static Decision decisionAbout(EntityKey entity, long time) {
+    return new Decision(
+        DecisionId.next(entity, time),
+        entity,
+        null,
+        time,
+        Decision.Outcome.ANSWERED,
+        "credit_risk",
+        "champion",
+        1,
+        DIGEST,
+        0.5,
+        null,
+        12,
+        "checkout",
+        null,
+        null,
+        null,
+        null,
+        null,
+        true,
+        false);
   }
 }

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
+import dev.furrow.core.rows.SingleRows;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.replication.ShardBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -80,7 +83,9 @@ class SpoolTest {
   private static void write(Spool.Pen pen, int shard, String text) {
     long id = text.hashCode();
     Row row = new Row(2).entity(EntityKey.of(id)).time(-id).id(id).setString(0, text);
-    pen.write(shard, shard == 0 ? row : row.set(1, 7));
+    Bytes.Writer entry = new Bytes.Writer().varint(shard);
+    SingleRows.write(shard == 0 ? row : row.set(1, 7), SingleRows.areTexts(TABLE), entry);
+    pen.write(entry.toArray(), 0, entry.size());
   }
 
   @Test
@@ -165,6 +170,19 @@ class SpoolTest {
 
     Files.delete(taken);
     await().ignoreExceptions().untilAsserted(() -> write(pen, 0, "text"));
+    spool.close(/* isAllSafe= */ true);
+  }
+
+  @Test
+  void anEntryThatTheSpoolRefusesIsNotSentToItsShard() throws IOException {
+    Spool spool = new Spool(Files.createFile(folder.resolve("no-folder")), TABLE, new Log());
+    spool.start();
+    Intake intake = new Intake(Decision.TABLE, new ShardBudget(1, () -> 1), spool.new Pen());
+    Decision decision = IntakeBenchmark.decisionAbout(EntityKey.of(1), 0);
+
+    assertThatThrownBy(() -> intake.add(decision, 0)).hasMessageContaining("try another node");
+
+    assertThat(intake.takeAll()).isEmpty();
     spool.close(/* isAllSafe= */ true);
   }
 
