@@ -13,6 +13,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -826,7 +827,8 @@ class ShardHostTest {
 
   private boolean hasLogged(String node, ShardWrite write) throws IOException {
     Path newest = list(cluster.dataOf(node).resolve("wal")).getLast();
-    return Files.readString(newest, ISO_8859_1).contains(new String(write.encode(), ISO_8859_1));
+    return Files.readString(newest, ISO_8859_1)
+        .contains(new String(write.encode(Level.NEWEST), ISO_8859_1));
   }
 
   private void loseAllButA(byte[] older) throws IOException {
