@@ -72,6 +72,23 @@ class StorageTest {
     }
   }
 
+  /** A heap dump showed about 12 KiB for each such table. */
+  @Test
+  void tinyTablesThatWaitForAFlushCountForAllThatTheyHold() {
+    CompletableFuture<Void> disk = new CompletableFuture<>();
+    long budget = 2 << 20;
+    try (Harness harness = new Harness(folder, budget, _ -> disk.join())) {
+      int flushes = 0;
+      for (; !harness.storage.isOverBudget(); flushes++) {
+        long id = flushes;
+        write(harness, 0, 1, i -> Written.row(i, id, id, i));
+        var _ = harness.store.flush();
+      }
+      disk.complete(null);
+      assertThat(flushes).isLessThanOrEqualTo((int) (budget / (12 << 10)) + 1);
+    }
+  }
+
   @Test
   void writersWaitWhileFlushesAreStuck() {
     CompletableFuture<Void> disk = new CompletableFuture<>();

@@ -134,7 +134,7 @@ class StoreModelTest {
     if (isCrowded) {
       rows.crowd();
     }
-    long memory = seed % 4 == 0 ? 200_000 : 64 << 20;
+    long memory = seed % 4 == 0 ? 300_000 : 64 << 20;
     Storage storage =
         new Storage(
             memory,

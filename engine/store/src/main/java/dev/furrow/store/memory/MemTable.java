@@ -38,6 +38,9 @@ public final class MemTable implements Part {
   /** How long a read may take from listing a table's parts to looking into this one. */
   private static final long GRACE_SECONDS = 1;
 
+  /** What even a table of one row keeps on the heap, mostly in buffers. */
+  private static final long FIXED_BYTES = 12 << 10;
+
   static final int[] SURVEYED = {Columns.TIME, Columns.ACCEPTED, Columns.KIND, Columns.ID};
 
   private final long[] loadIds;
@@ -310,7 +313,7 @@ public final class MemTable implements Part {
 
   /** For the writer only: what counts toward {@link MemoryBudget#others}. */
   public long otherBytes() {
-    long heap = entities.heapBytes() + chunks.heapBytes() + sealed.bytes();
+    long heap = FIXED_BYTES + entities.heapBytes() + chunks.heapBytes() + sealed.bytes();
     return heap + (tail == null ? slabs.bytes() : passingBytes());
   }
 
