@@ -6,6 +6,7 @@ import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
 import dev.furrow.catalog.views.Window;
@@ -45,6 +46,7 @@ final class WantedViews<P> {
   private final BiFunction<List<Wanted>, Table, P> planner;
   private final Predicate<Wanted> isPlanned;
   private Catalog catalog = Catalog.EMPTY;
+  private List<?> basis = List.of();
   private Map<Integer, Planned<P>> planned = Map.of();
   private Map<Integer, P> plans = Map.of();
 
@@ -61,7 +63,11 @@ final class WantedViews<P> {
   @SuppressWarnings("ReferenceEquality")
   synchronized Map<Integer, P> plans() {
     Catalog newest = catalogs.get();
-    if (newest != catalog) {
+    if (newest == catalog) {
+      return plans;
+    }
+    List<?> newBasis = basisOf(newest);
+    if (!newBasis.equals(basis)) {
       Map<Integer, Planned<P>> next = new HashMap<>();
       featuresByTable(newest)
           .forEach(
@@ -77,9 +83,22 @@ final class WantedViews<P> {
       plans =
           next.entrySet().stream()
               .collect(Collectors.toMap(Map.Entry::getKey, table -> table.getValue().plan()));
-      catalog = newest;
+      basis = newBasis;
     }
+    catalog = newest;
     return plans;
+  }
+
+  /** All that the features depend on. Most changes, such as a stored view's load, leave it alone. */
+  private static List<?> basisOf(Catalog catalog) {
+    List<TableHistory> sources =
+        catalog.views().stream()
+            .filter(view -> view.definition() instanceof AggregatedView)
+            .map(view -> catalog.history(view.tableId()))
+            .toList();
+    return sources.isEmpty()
+        ? List.of()
+        : List.of(catalog.cluster(), catalog.views(), catalog.models(), sources);
   }
 
   private Map<Integer, List<Wanted>> featuresByTable(Catalog catalog) {
