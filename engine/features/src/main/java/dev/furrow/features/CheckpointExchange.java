@@ -74,7 +74,7 @@ public final class CheckpointExchange {
   public byte[] read(String sha256, long offset) {
     Work work = find(sha256).orElseThrow(() -> FurrowException.unavailable("the offer has lapsed"));
     try {
-      return DirectFiles.readChunk(work.path, offset);
+      return DirectFiles.readChunk(work.path, offset, DirectFiles.CHUNK_BYTES);
     } catch (IOException e) {
       throw FurrowException.unavailable("the checkpoints can't be read: " + e.getMessage());
     }

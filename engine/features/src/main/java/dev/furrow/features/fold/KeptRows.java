@@ -16,6 +16,9 @@ final class KeptRows {
   /** A bit for each {@linkplain Fold#place place}. */
   private long[] wanted = {};
 
+  /** For each of those words, how many bits the earlier ones have. */
+  private int[] wantedBefore = {};
+
   private int words;
   private int count;
 
@@ -86,7 +89,8 @@ final class KeptRows {
 
   /** A written row's place in its record. */
   long rankOf(long place) {
-    return ranks[Arrays.binarySearch(places, 0, count, place)];
+    int word = (int) (place >>> 6);
+    return ranks[wantedBefore[word] + Long.bitCount(wanted[word] & ((1L << place) - 1))];
   }
 
   private void list() {
@@ -95,8 +99,10 @@ final class KeptRows {
     times = LongArrays.grow(times, size);
     ranks = IntArrays.grow(ranks, size);
     order = IntArrays.grow(order, size);
+    wantedBefore = IntArrays.grow(wantedBefore, words);
     count = 0;
     for (int word = 0; word < words; word++) {
+      wantedBefore[word] = count;
       for (long rest = wanted[word]; rest != 0; ) {
         int first = Long.numberOfTrailingZeros(rest);
         int length = Long.numberOfTrailingZeros(~(rest >>> first));

@@ -289,21 +289,40 @@ public final class PackedColumns extends Columns {
       Arrays.fill(target, offset, offset + to - from, base);
       return;
     }
-    byte[] body = bytes;
-    int start = cellsAt(column);
-    long mask = Buffer.lowBits(bits);
-    int end = offset + to - from;
-    int i = offset;
-    int bit = from * bits;
-    for (; 4 * bits <= MAX_PACKED_BITS && i + 3 < end; i += 4, bit += 4 * bits) {
-      long four = Buffer.longAt(body, start + (bit >>> 3)) >>> (bit & 7);
-      target[i] = base + (four & mask);
-      target[i + 1] = base + ((four >>> bits) & mask);
-      target[i + 2] = base + ((four >>> (2 * bits)) & mask);
-      target[i + 3] = base + ((four >>> (3 * bits)) & mask);
+    if (bits == Long.SIZE) {
+      copyWords(bytes, cellsAt(column) + Long.BYTES * from, base, target, offset, to - from);
+    } else {
+      unpack(bytes, (long) Byte.SIZE * cellsAt(column) + from * bits, bits, base, target, offset, to - from);
     }
-    for (; i < end; i++, bit += bits) {
-      target[i] = base + ((Buffer.longAt(body, start + (bit >>> 3)) >>> (bit & 7)) & mask);
+  }
+
+  private static void copyWords(byte[] body, int at, long base, long[] target, int offset, int count) {
+    for (int i = 0; i < count; i++) {
+      target[offset + i] = base + Buffer.longAt(body, at + Long.BYTES * i);
+    }
+  }
+
+  /** Each loop counts one variable up to a fixed end, so that the compiler unrolls it. */
+  private static void unpack(
+      byte[] body, long firstBit, int bits, long base, long[] target, int offset, int count) {
+    long mask = Buffer.lowBits(bits);
+    int start = (int) (firstBit >>> 3);
+    int skipped = (int) firstBit & 7;
+    int inFours = 4 * bits <= MAX_PACKED_BITS ? count & -4 : 0;
+    for (int i = 0; i < inFours; i += 4) {
+      int bit = skipped + i * bits;
+      long cells = Buffer.longAt(body, start + (bit >>> 3)) >>> (bit & 7);
+      target[offset + i] = base + (cells & mask);
+      cells >>>= bits;
+      target[offset + i + 1] = base + (cells & mask);
+      cells >>>= bits;
+      target[offset + i + 2] = base + (cells & mask);
+      cells >>>= bits;
+      target[offset + i + 3] = base + (cells & mask);
+    }
+    for (int i = inFours; i < count; i++) {
+      int bit = skipped + i * bits;
+      target[offset + i] = base + ((Buffer.longAt(body, start + (bit >>> 3)) >>> (bit & 7)) & mask);
     }
   }
 

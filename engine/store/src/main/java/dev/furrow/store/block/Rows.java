@@ -99,25 +99,38 @@ public final class Rows extends Columns {
   }
 
   /**
-   * Appends the times of some rows, and some columns, given in order. Their other cells are absent.
+   * Appends the times of some rows, and some columns. Their other cells are absent. A buffer that
+   * takes rows in this way must take no others, nor other columns, since it leaves those at zero.
    */
   public void appendWithoutIds(Columns block, int from, int to, int[] columns) {
     int first = claim(to - from, 0);
-    clear(width + 1, stride, first);
     block.copy(TIME, from, to, cells, first);
-    Arrays.fill(cells, start(width) + first, start(width) + size, 1L << TIME);
-    int unwritten = TIME + 1;
-    for (int i = 0; i < columns.length && columns[i] < block.width(); i++) {
-      int column = columns[i];
-      clear(unwritten, column, first);
-      unwritten = column + 1;
-      block.copy(column, from, to, cells, start(column) + first);
-      markPresent(block, column, from, first);
-      if (block.hasTexts() && dictionaries.isString(column)) {
+    clear(width + 1, stride, first);
+    long everywhere = 1L << TIME;
+    for (int column : columns) {
+      if (column >= block.width()) {
+        clear(column, column + 1, first);
+      } else if (to - from == 1) {
+        setCell(column, first, block.cell(column, from));
+      } else {
+        block.copy(column, from, to, cells, start(column) + first);
+      }
+      everywhere |= isSurelyPresent(block, column) ? 1L << column : 0;
+    }
+    Arrays.fill(cells, start(width) + first, start(width) + size, everywhere);
+    for (int column : columns) {
+      if (column < block.width() && !isSurelyPresent(block, column)) {
+        markPresent(block, column, from, first);
+      }
+      if (column < block.width() && block.hasTexts() && dictionaries.isString(column)) {
         adoptTexts(block, column, first);
       }
     }
-    clear(unwritten, width, first);
+  }
+
+  /** For the columns of the first word of presence bits. */
+  private static boolean isSurelyPresent(Columns block, int column) {
+    return column < Math.min(Long.SIZE, block.width()) && !block.hasAbsent(column);
   }
 
   /**
