@@ -89,7 +89,9 @@ final class WantedViews<P> {
     return plans;
   }
 
-  /** All that the features depend on. Most changes, such as a stored view's load, leave it alone. */
+  /**
+   * All that the features depend on. Most changes, such as a stored view's load, leave it alone.
+   */
   private static List<?> basisOf(Catalog catalog) {
     List<TableHistory> sources =
         catalog.views().stream()

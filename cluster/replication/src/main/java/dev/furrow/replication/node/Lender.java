@@ -49,7 +49,7 @@ final class Lender implements Leases {
   void listen() {
     peers.answerSlowly(MessageType.LEASE_BEGIN, in -> onBorrow(in.count(), in.varint()));
     peers.answer(MessageType.LEASE_AT, in -> onLendAt(in.count(), in.int64()));
-    peers.answerSlowly(MessageType.LEASE_READ, in -> onRead(in.string(), in.count(), in.varint()));
+    peers.answerSlowly(MessageType.LEASE_READ, this::onRead);
     peers.answerSlowly(MessageType.LEASE_RENEW, in -> onRenew(in.string()));
   }
 
@@ -115,7 +115,13 @@ final class Lender implements Leases {
 
   @Override
   public CompletableFuture<byte[]> read(String node, String lease, int file, long offset) {
-    return read(node, ShardPeers.body(0).string(lease).varint(file).varint(offset), ATTEMPTS);
+    return read(node, lease, file, offset, Lease.CHUNK_BYTES);
+  }
+
+  /** Before level 6, {@code most} must be the usual. */
+  CompletableFuture<byte[]> read(String node, String lease, int file, long offset, int most) {
+    Bytes.Writer request = ShardPeers.body(0).string(lease).varint(file).varint(offset);
+    return read(node, most == Lease.CHUNK_BYTES ? request : request.varint(most), ATTEMPTS);
   }
 
   /** A dropped connection should not cost a copy that is hours along. */
@@ -131,9 +137,12 @@ final class Lender implements Leases {
             CompletableFuture.delayedExecutor(250, MILLISECONDS));
   }
 
-  private Bytes.Writer onRead(String lease, int file, long offset) {
-    Loan loan = loan(lease);
-    byte[] chunk = Background.UPKEEP.call(() -> false, () -> loan.read(file, offset));
+  private Bytes.Writer onRead(Bytes.Reader in) {
+    Loan loan = loan(in.string());
+    int file = in.count();
+    long offset = in.varint();
+    int most = in.remaining() > 0 ? Math.min(in.count(), Lease.CHUNK_BYTES) : Lease.CHUNK_BYTES;
+    byte[] chunk = Background.UPKEEP.call(() -> false, () -> loan.read(file, offset, most));
     return ShardPeers.body(chunk.length).sized(chunk);
   }
 

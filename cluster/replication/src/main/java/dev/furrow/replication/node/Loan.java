@@ -61,18 +61,18 @@ final class Loan {
     lease = new Lease(node, id, shard, progress.position(), progress.time(), files);
   }
 
-  byte[] read(int index, long offset) {
+  byte[] read(int index, long offset, int most) {
     List<Lease.File> files = lease.files();
     if (index >= files.size() || offset < 0 || offset >= files.get(index).bytes()) {
       throw FurrowException.notFound("the lease has no byte " + offset + " in a file " + index);
     }
     Lease.File file = files.get(index);
     if (archived.get(file.name()) instanceof ArchivedFile away) {
-      return away.readUncached(offset, Lease.CHUNK_BYTES);
+      return away.readUncached(offset, most);
     }
     try {
-      byte[] chunk = DirectFiles.readChunk(folder.resolve(file.name()), offset);
-      if (chunk.length != Math.min(Lease.CHUNK_BYTES, file.bytes() - offset)) {
+      byte[] chunk = DirectFiles.readChunk(folder.resolve(file.name()), offset, most);
+      if (chunk.length != Math.min(most, file.bytes() - offset)) {
         throw new EOFException(file.name());
       }
       return chunk;

@@ -1,8 +1,10 @@
 package dev.furrow.replication.node;
 
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.backup.Lease;
 import dev.furrow.store.CorruptStoreException;
+import dev.furrow.store.bytes.DirectFiles;
 import dev.furrow.store.pacing.Background;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,7 +19,7 @@ import java.util.function.Consumer;
 /** Copies peers' stores to this node, a few at a time. */
 final class StoreCopier {
   private static final int DOWNLOADS_AT_ONCE = 4;
-  private static final int CHUNKS_IN_FLIGHT = 4;
+  private static final int CHUNKS_IN_FLIGHT = 8;
 
   private final ShardPeers peers;
   private final Lender lender;
@@ -85,10 +87,14 @@ final class StoreCopier {
   private void downloadRest(Lease lease, int file, long offset, IncomingFiles.Sink out)
       throws IOException {
     long size = lease.files().get(file).bytes();
+    int most =
+        peers.catalog().cluster().level().isAtLeast(Level.V0_6)
+            ? DirectFiles.CHUNK_BYTES
+            : Lease.CHUNK_BYTES;
     Queue<CompletableFuture<byte[]>> window = new ArrayDeque<>();
     for (long asked = offset; asked < size || !window.isEmpty(); ) {
-      for (; asked < size && window.size() < CHUNKS_IN_FLIGHT; asked += Lease.CHUNK_BYTES) {
-        window.add(lender.read(lease.node(), lease.id(), file, asked));
+      for (; asked < size && window.size() < CHUNKS_IN_FLIGHT; asked += most) {
+        window.add(lender.read(lease.node(), lease.id(), file, asked, most));
       }
       byte[] chunk = Futures.await(window.remove());
       out.write(chunk, 0, chunk.length);

@@ -292,11 +292,19 @@ public final class PackedColumns extends Columns {
     if (bits == Long.SIZE) {
       copyWords(bytes, cellsAt(column) + Long.BYTES * from, base, target, offset, to - from);
     } else {
-      unpack(bytes, (long) Byte.SIZE * cellsAt(column) + from * bits, bits, base, target, offset, to - from);
+      unpack(
+          bytes,
+          (long) Byte.SIZE * cellsAt(column) + from * bits,
+          bits,
+          base,
+          target,
+          offset,
+          to - from);
     }
   }
 
-  private static void copyWords(byte[] body, int at, long base, long[] target, int offset, int count) {
+  private static void copyWords(
+      byte[] body, int at, long base, long[] target, int offset, int count) {
     for (int i = 0; i < count; i++) {
       target[offset + i] = base + Buffer.longAt(body, at + Long.BYTES * i);
     }

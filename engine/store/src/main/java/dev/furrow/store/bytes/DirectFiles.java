@@ -20,6 +20,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * amiss: the caller then goes through the page cache, and hears of any real fault there.
  */
 public final class DirectFiles {
+  /**
+   * What nodes send each other of a file at once. From half a MiB on, the collector would give each
+   * copy of it regions of its own, and soon start to mark the whole heap.
+   */
+  public static final int CHUNK_BYTES = 128 << 10;
+
   static final int MAX_BYTES = 1 << 20;
 
   /** Given a heap buffer, JDK 25 would make an aligned one for each call, and never free it. */
@@ -33,13 +39,11 @@ public final class DirectFiles {
     return cacheBytes > 0 && ExtentCache.isNeeded(cacheBytes);
   }
 
-  /** Up to a MiB of a file that is being sent elsewhere, at the pace of background work. */
-  public static byte[] readChunk(Path path, long offset) throws IOException {
+  /** Up to so many bytes of a file that is being sent elsewhere, at the pace of background work. */
+  public static byte[] readChunk(Path path, long offset, int most) throws IOException {
     try (RandomAccessFile in = new RandomAccessFile(path.toFile(), "r")) {
-      byte[] chunk = new byte[Math.clamp(in.length() - offset, 0, MAX_BYTES)];
-      if (chunk.length < MAX_BYTES
-          || !areWanted()
-          || read(path, offset, chunk, 0, MAX_BYTES) < MAX_BYTES) {
+      byte[] chunk = new byte[Math.clamp(in.length() - offset, 0, most)];
+      if (chunk.length < most || !areWanted() || read(path, offset, chunk, 0, most) < most) {
         in.seek(offset);
         in.readFully(chunk);
       }

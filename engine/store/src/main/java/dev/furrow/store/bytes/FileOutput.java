@@ -58,7 +58,7 @@ public final class FileOutput implements AutoCloseable {
     try {
       out.sha256 = FileDigests.newSha256();
       for (long size = out.channel.size(); out.written < size; ) {
-        byte[] chunk = DirectFiles.readChunk(path, out.written);
+        byte[] chunk = DirectFiles.readChunk(path, out.written, DRAIN_BYTES);
         out.buffer.append(chunk, 0, chunk.length);
         out.pass(chunk.length);
       }
@@ -131,18 +131,17 @@ public final class FileOutput implements AutoCloseable {
       pacesAt = position() + PACED_BYTES;
       Background.pace();
     }
-    int piece = isDirect ? DirectFiles.MAX_BYTES : DRAIN_BYTES;
-    if (buffer.size() >= piece) {
+    if (buffer.size() >= DRAIN_BYTES) {
       drainPieces();
-    } else if (buffer.size() > SMALL_BYTES && buffer.bytes().length < piece) {
+    } else if (buffer.size() > SMALL_BYTES && buffer.bytes().length < DRAIN_BYTES) {
       // Doubling up to there would clear and copy three times as much.
-      buffer.truncate(buffer.claim(piece));
+      buffer.truncate(buffer.claim(DRAIN_BYTES));
     }
   }
 
   private void drainPieces() throws IOException {
-    while (isDirect && buffer.size() >= DirectFiles.MAX_BYTES) {
-      int length = DirectFiles.write(path, written, buffer.bytes(), DirectFiles.MAX_BYTES);
+    while (isDirect && buffer.size() >= DRAIN_BYTES) {
+      int length = DirectFiles.write(path, written, buffer.bytes(), buffer.size() & -DRAIN_BYTES);
       isDirect = length > 0;
       pass(length);
     }

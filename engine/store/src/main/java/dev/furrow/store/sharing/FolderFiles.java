@@ -1,5 +1,7 @@
 package dev.furrow.store.sharing;
 
+import static dev.furrow.store.bytes.DirectFiles.CHUNK_BYTES;
+
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
@@ -40,8 +42,6 @@ import java.util.function.Predicate;
 
 /** The one {@link StoreFiles}. */
 public final class FolderFiles implements StoreFiles {
-  private static final int CHUNK_BYTES = 1 << 20;
-
   private final Tables tables;
   private final Segments segments;
   private final Compactor compactor;
