@@ -292,14 +292,7 @@ public final class PackedColumns extends Columns {
     if (bits == Long.SIZE) {
       copyWords(bytes, cellsAt(column) + Long.BYTES * from, base, target, offset, to - from);
     } else {
-      unpack(
-          bytes,
-          (long) Byte.SIZE * cellsAt(column) + from * bits,
-          bits,
-          base,
-          target,
-          offset,
-          to - from);
+      unpack(bytes, cellsAt(column), from * bits, bits, base, target, offset, to - from);
     }
   }
 
@@ -312,10 +305,15 @@ public final class PackedColumns extends Columns {
 
   /** Each loop counts one variable up to a fixed end, so that the compiler unrolls it. */
   private static void unpack(
-      byte[] body, long firstBit, int bits, long base, long[] target, int offset, int count) {
+      byte[] body,
+      int start,
+      int skipped,
+      int bits,
+      long base,
+      long[] target,
+      int offset,
+      int count) {
     long mask = Buffer.lowBits(bits);
-    int start = (int) (firstBit >>> 3);
-    int skipped = (int) firstBit & 7;
     int inFours = 4 * bits <= MAX_PACKED_BITS ? count & -4 : 0;
     for (int i = 0; i < inFours; i += 4) {
       int bit = skipped + i * bits;
