@@ -14,9 +14,12 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -49,24 +52,33 @@ class SocketWriterTest {
 
       for (int round = 0; round < 5; round++) {
         CompletableFuture<Boolean> hasLeft = new CompletableFuture<>();
-        context.executor().submit(() -> overfill(writer, hasLeft)).get(1, TimeUnit.MINUTES);
-        byte[] read = caller.getInputStream().readNBytes(written.size());
+        InputStream in = caller.getInputStream();
+        byte[] first =
+            context.executor().submit(() -> overfill(writer, in, hasLeft)).get(1, TimeUnit.MINUTES);
+        byte[] all = written.toByteArray();
+        byte[] rest = in.readNBytes(all.length - first.length);
 
-        assertThat(read).isEqualTo(written.toByteArray());
+        assertThat(ByteBuffer.allocate(all.length).put(first).put(rest).array()).isEqualTo(all);
         assertThat(hasLeft.get(1, TimeUnit.MINUTES)).isTrue();
         written.reset();
       }
     }
   }
 
-  /** Writes until the socket is full, and then some more. */
-  private void overfill(SocketWriter writer, CompletableFuture<Boolean> hasLeft) {
+  /**
+   * Writes until the socket is full, and reads some, so that a last message could overtake what
+   * waits. Returns what it read.
+   */
+  private byte[] overfill(SocketWriter writer, InputStream in, CompletableFuture<Boolean> hasLeft)
+      throws IOException {
     assertThat(send(writer, 100)).as("what waits of a first message").isNull();
     ChannelFuture rest = null;
     while (rest == null || rest.isDone()) {
       rest = send(writer, random.nextBoolean() ? SocketWriter.MOST_BYTES : random.nextInt(40_000));
     }
+    byte[] first = in.readNBytes(written.size() / 2);
     var _ = send(writer, 100).addListener(last -> hasLeft.complete(last.isSuccess()));
+    return first;
   }
 
   private ChannelFuture send(SocketWriter writer, int length) {
