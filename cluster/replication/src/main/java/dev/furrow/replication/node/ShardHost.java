@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.Epoch;
@@ -10,6 +11,7 @@ import dev.furrow.core.DataPlace;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.core.StreamBeat;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.NulledOnArrival;
@@ -315,7 +317,10 @@ public final class ShardHost implements Shards, AutoCloseable {
         instanceof NulledOnArrival nulled) {
       return write(shard, nulled.notes()).thenCompose(_ -> write(shard, nulled.rest()));
     }
-    byte[] payload = write.without(erased, Times.NEVER).encode(peers.catalog().cluster().level());
+    Catalog catalog = peers.catalog();
+    // A node that has just started may not have been told the level yet.
+    Level level = catalog.created() ? catalog.cluster().level() : Level.OLDEST_RUN;
+    byte[] payload = write.without(erased, Times.NEVER).encode(level);
     if (payload.length > MAX_WRITE_BYTES) {
       return refuse(ErrorCode.TOO_LARGE, "one write to a shard may not be over 64 MiB");
     }
