@@ -1,32 +1,72 @@
-# One governor for a node: a first attempt
+# One governor for a node
 
-Overload has two collapses. Too many requests bring every answer a second late, and scores over several entities can starve a stream until none is answered.
+A dozen guards each guessed at load, and the node could still collapse in two ways. Too many requests brought every answer a second late. Scores over several entities starved a topic's reader,
+and once it was 5 s behind, refusing them freed no CPU, so none was answered. With 60 teams the old queue shed nothing for seven seconds, since it judged each team's line alone.
 
-## What it has
-- `Governor` (pure): cuts the loops' share of time while a reader's `Backlog` or applying loses ground on a node short of CPU. It replaces `WritesFirst`; `CpuWait` becomes the sensor `CoreTimes`.
-- `Door`, `FairQueue`, `Overload`: admitted work goes first and no loop sheds it; the whole loop is judged, and cut to 6 ms. The pools still shed.
-- `DoorWindow`: limits requests under way by the queue time that replies carry (`TIMED_CALL`, 69, level 6).
-- A part checks lag first. `LaggingParts` asks a part that was just stale before the others: one cheap call, not none, since only its shard knows.
-- Retries after 429 or stale share the races' budget. Pings are 100 ms apart. One loop on a one-core node.
-- `Furrow-Shed` header, a throttle in both clients, and newest first after 15 ms in the Java client.
+[Serving](../docs/internals/serving.md#sharing-a-node) describes what we have now. This file says how each rule came about. Every figure is of one run unless it says otherwise,
+on a machine whose other cores were overloaded by other work. Its stalls of 30 to 200 ms hid small effects, but they also found most of the faults below.
 
-## Measured: six one-core nodes, four entities, ONE team, one run each
-Answered/s, and p99 in ms. The new runs cover 10 s with the onset; 0.5.0's cover the 10 s after the first 3. No wrong answer.
+## The design
 
-| Load | 0.5.0 | A: two loops, first controller | B: one loop, second controller |
+| Part | Decides | Replaced |
+|---|---|---|
+| `Governor` | The loops' share of time, from the streams' backlog, and the background's allowances | `WritesFirst`, `CpuWait` |
+| `Door`, `FairQueue`, `Overload` | What a loop does next, and what it refuses | A rule for each team's line |
+| `DoorWindow` | How many requests are under way, from the queue times in replies | Nothing bounded them |
+| `Background`, `Allowance`, `Leftovers` | When upkeep and bulk work may go on | `YieldingPool`, `Starvation`, the `relief` threads, `Cores` |
+| `HedgeBudget`, the clients' `Throttle` | Every retry and race | Unlimited retries after a 429 |
+
+All but `Background` are pure, and `GovernorTest` runs them in a simulated cluster with 60 teams.
+
+## The first controller
+
+Six nodes of one core scored four entities for one team. The table has answers a second, and their p99 in ms. From A to B several things changed at once.
+
+| Load | 0.5.0 | A: two loops | B: one loop, a gentler controller |
 |---|---|---|---|
-| Plain, 13,000/s | 9,623; 992 | 10,387; 339 | 9,478; 122 |
-| Plain, 26,000/s | 11,752; 945 | 10,321; 501 | 10,463; 105 |
-| Java, 13,000/s | not run | 11,755; 266 (no throttle) | 12,202; 180 |
-| Java, 26,000/s | not run | 12,099; 553 (no throttle) | 16,028; 148 |
-| Flood and 8,000/s | 0 from the 11th second | 0 from the 15th | 4,280; 266; lag 1.0 s, for 20 s |
-| 10,000/s | not run | 2,448 refused in 4 s | 136 refused in 4 s |
+| Plain callers, 13,000/s | 9,623; 992 | 10,387; 339 | 9,478; 122 |
+| Plain callers, 26,000/s | 11,752; 945 | 10,321; 501 | 10,463; 105 |
+| Java client, 26,000/s | not run | 12,099; 553, with no throttle | 16,028; 148 |
+| A flood of events, and 8,000/s | None from the 11th second | None from the 15th | 4,280; 266, at 1.0 s of lag |
 
-From A to B we changed several things at once, so no gain is known by itself. **In B's sampled log of n0 the share never fell below 1.** So the window and the single loop may be what kept the stream fresh; the cut of the share is shown only in simulation.
-A cold Java client at 5,000/s missed 6,240 (A) and 10,833 (B) in its first 8 s, with the driver 0.4 s late. 0.5.0 was not tried there.
+## What 60 teams and a noisy machine then showed
 
-## Two loosened checks hid two faults
+B looked nearly done. With 60 teams on `harrow` its answers' p99 was 998 ms again. A trace of each door, ten times a second, found most causes.
 
-- A burst that came 100 ms after an overload was refused, since a door remembered the overload for a second. It now forgets after 75 ms of calm, unless it has nothing to spare.
-- With a busy reader and 60 equal teams, the simulated p99 grew from 260 to 670 ms. Admitted parts went by their teams' turns, and the team that was a few jobs ahead starved. They now go oldest first,
-  which alone gave 24 to 256 ms. The rest was doors that earned their patience again; with the memory above it is 21 to 26 ms after the first three seconds.
+| Fault | Cause | Cure | By itself |
+|---|---|---|---|
+| The simulated p99 grew from 260 to 670 ms beside a busy reader | Admitted parts went by their teams' turns. Among 60 equal teams, one that is a few jobs ahead waits for all others. | They go oldest first, unless a team has had twice as much. | 24 to 256 ms |
+| What was left of that | Doors earned their patience again. | A door that is held back remembers the overload. | 21 to 26 ms |
+| Plain callers timed out in their own queues | With several teams every refusal was held for 50 to 400 ms, as a back-off, and took a connection. | Only a team with 1,500 refusals a second is held. | Not measured alone |
+| Queues of 1,800 with nothing shed | A pause was charged to the team whose turn it fell into. No other then had half as much, so all counted as light. | Teams are compared with the usual waiting job's, and a job costs 5 ms at most. | Not measured alone |
+| The window closed to 6 on a half-idle node | It counted the waits of resumed work, which are only stalls. | It counts only parts and forwards. | With the last two, 817 to 71 ms at 3 times, though on another shape |
+| The Java client throttled nothing | Each of 60 clients had 50 free attempts a second for each node. | It has 4. | Not measured alone |
+| Late answers at 92% load | A stall's backlog took ten times as long to work off, and never counted as overload. | A loop that is usually 85% busy sheds it. | 12.6% late became 2.3%, simulated |
+| Refusals at a fifth of the capacity | A node that stalled every second kept renewing its memory of an overload. | 200 ms with time to spare end it. | 1,072 refusals became 0, simulated |
+| **Another team got no turn at all** | Refusals always went first, and a pipelined flood came faster than it was refused. | One turn follows every 12 refusals. | 0 answers a second became all, simulated |
+
+The last one made `BadNeighbourTest` time out on a crowded machine. The first time we blamed the crowd, since the test passed on cores of its own.
+
+**The onset.** A burst of 1,000 must be answered whole, so a loop with 1,100 arrivals a second can't know of an overload for a second. In order, all of that second would be late.
+While a queue grows, the newest therefore go first. We tried two variants. Taking any job that was not yet late, and else the oldest, answered old jobs in every lull. Taking the newest
+in any standing queue starved some callers that wait for their answers, so it needs growth, and ends once the oldest has used three quarters of its time.
+
+**What did not help.** Shedding after 10 ms of standing, in place of 20, made the simulated p99 worse. Putting the C2 compiler at nice 10 changed nothing that one pair of runs could show, at 31 ms against 32, though we did not confirm that the value took hold.
+
+## Background work
+
+Nice values have three faults. They govern no disk. They hold for each thread, so many threads add up. And they can't be taken back, so starved upkeep needed `relief` threads.
+We took the idea of elastic work from CockroachDB: threads pay for slices of 0.5 ms out of an allowance that follows the requests' delay. An allowance limits any number of threads, and needs no knowledge of which are asleep, as `Cores` did.
+
+- Growing the allowance until requests were late gave a simulated p99 of 45 ms, in a model whose worker was too greedy. With equal turns, and a loop that is 85% busy counting as late, it is 2 ms at a fifth of the capacity and 8 at three fifths.
+- An allowance starts at its floor and never exceeds twice what is used. Otherwise each job's first 200 ms would be unpaced.
+- At first everything on a bulk thread paid. That would have held a model in its own process, or scores from disk, to a sixteenth of the cores. Work that a door let in now pays only once it has folded for long.
+- We kept nice 10 for bulk threads, and so the `excess` pool. Parsers and the JSON writer never call `pace`, and at full priority six such threads would crowd a loop out.
+- We did not merge the small pools into one. Their threads end when idle, and their names are how a node's CPU is accounted for.
+
+## Nodes that stopped taking connections
+
+One run of `overload-java` with nodes of 3 GiB, on crowded cores, never ended, and its logs were lost. We could not repeat it, but found a likely cause in the benchmark.
+
+- A node with that heap took 8,000 TLS connections, at 3 KB of heap and 30 KB outside it for each, and closed the oldest beyond its limit. After 40 s of 27,000 requests a second on crowded cores, all three nodes answered `/ready` within 20 ms.
+- `CacheLimit` lowers a node's cgroup limit to just under its use, and lifts it at once. If its thread loses its core in between, a node that grows is killed, and nothing restarts it. A process of 50 MB was killed that way. With the cgroup's killer switched off it waited instead, so the benchmark now switches it off.

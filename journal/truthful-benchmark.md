@@ -80,5 +80,5 @@ More than the capacity can be answered, since the capacity is found with 7.5 eve
 ## Open
 
 - In one small run of `overload-java`, with nodes of 3 GiB on crowded cores, the nodes stopped taking connections at 27,000 requests a second and the benchmark never ended.
-  It was of `20d4192a`. The nodes' logs were not kept, so the cause is not known.
+  It was of `20d4192a`. The nodes' logs were not kept. [The likely cause](governor.md#nodes-that-stopped-taking-connections) was the benchmark's own limit on the cache.
 - The run that followed the search on 6 cores had the caveat that its history had ended over 30 minutes before, though it took ten. That was not looked into.
