@@ -69,9 +69,15 @@ final class Door {
     return job;
   }
 
-  /** Tells the governor of the time since the last report, given the loop's part of it. */
-  void report(CoreTimes ofLoop, long now) {
-    double busy = (double) (ofLoop.ran() + ofLoop.waited()) / Math.max(1, now - reportedAt);
+  /**
+   * Tells the governor of the time since the last report, given the loop's part of it.
+   *
+   * @param hasReserves whether further loops could be put to work, so that this one may well be
+   *     full
+   */
+  void report(CoreTimes ofLoop, boolean hasReserves, long now) {
+    double busy =
+        hasReserves ? 0 : (double) (ofLoop.ran() + ofLoop.waited()) / Math.max(1, now - reportedAt);
     overload.noteBusy(busy, now - reportedAt);
     governor.noteWaits(forLoop, forDisk, busy);
     reportedAt = now;

@@ -178,7 +178,9 @@ public final class Governor {
   private void paceBackground(long now) {
     if (forLoops.count() > FEW_REQUESTS) {
       long span = Math.max(now - reviewedAt, REVIEW_NANOS);
-      ofCores.review(forLoops.areLate() || aLoopIsFull || loopShare < 1, span, now);
+      // Loops that never queue for a core would gain nothing from one.
+      boolean isLate = isShortOfCpu && (forLoops.areLate() || aLoopIsFull);
+      ofCores.review(isLate || loopShare < 1, span, now);
       ofDisk.review(forDisk.areLate(), span, now);
     }
     reviewedAt = now;

@@ -1,5 +1,6 @@
 package dev.furrow.server.scheduling;
 
+import dev.furrow.net.Crew;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
@@ -187,6 +188,11 @@ public final class LoopQueue {
     CoreTimes before = times;
     times = CoreTimes.ofThisThread();
     reportedAt = now;
-    door.report(new CoreTimes(times.ran() - before.ran(), times.waited() - before.waited()), now);
+    boolean hasReserves =
+        Crew.Member.ofThisThread() instanceof Crew.Member member && member.hasReserves();
+    door.report(
+        new CoreTimes(times.ran() - before.ran(), times.waited() - before.waited()),
+        hasReserves,
+        now);
   }
 }

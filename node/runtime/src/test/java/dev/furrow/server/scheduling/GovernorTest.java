@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.server.scheduling.SimulatedCluster.Callers;
 import dev.furrow.server.scheduling.SimulatedCluster.Node;
 import dev.furrow.server.scheduling.SimulatedCluster.Tally;
+import dev.furrow.store.pacing.Allowance;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -216,6 +217,30 @@ class GovernorTest {
     assertThat(all.takeTally().answered()).isGreaterThan(3 * CAPACITY * 7 / 10);
     assertThat(cluster.nodes.getFirst().upkeep.ran / 3e9).isBetween(0.12, 0.14);
     assertThat(cluster.nodes.getFirst().bulk.ran / 3e9).isBetween(0.06, 0.07);
+  }
+
+  @Test
+  void aFullLoopBesideIdleCoresHoldsNoBackgroundWorkBack() {
+    Allowance bulk = new Allowance();
+    Governor governor =
+        new Governor(
+            Leftovers.ofCores(4, new Allowance(), bulk),
+            Leftovers.ofDisk(4, new Allowance(), new Allowance()));
+    Door door = new Door(governor, 0);
+    Ticket ticket = Ticket.CLUSTER;
+
+    long now = 0;
+    for (int review = 0; review < 30; review++) {
+      for (int job = 0; job < 20; job++) {
+        door.queue.add(ticket, () -> {}, now);
+        now += 5 * MS;
+        assertThat(door.poll(now)).isNotNull();
+      }
+      var _ = bulk.charge(100 * MS, now - 100 * MS, now);
+      door.report(new CoreTimes(90 * MS, MS), true, now);
+    }
+
+    assertThat(bulk.charge(MS, now - MS, now)).isLessThanOrEqualTo(now);
   }
 
   @Test

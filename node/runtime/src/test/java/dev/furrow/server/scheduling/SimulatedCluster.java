@@ -138,7 +138,7 @@ final class SimulatedCluster {
       if (now % Governor.REVIEW_NANOS == 0) {
         // A real node's other threads and the kernel take some of the core too.
         long taken = ran + waited > 80 * MS ? ran / 3 : 0;
-        door.report(new CoreTimes(ran - taken, waited + taken), now);
+        door.report(new CoreTimes(ran - taken, waited + taken), false, now);
         ran = waited = 0;
       }
       boolean loopHasWork = job != null || !sockets.isEmpty() || !door.queue.isEmpty();
