@@ -117,7 +117,7 @@ def test_nodes_that_shed_get_few_scores_until_they_answer_again(
     began = time.monotonic()
 
     assert {refusal(caller, "current") for _ in range(1_000)} == {"overloaded"}
-    assert sum(len(door.timeouts) for door in doors) < 110 + 100 * (time.monotonic() - began)
+    assert sum(len(door.timeouts) for door in doors) < 10 + 10 * (time.monotonic() - began)
 
     for door in doors:
         door.sheds = False

@@ -11,7 +11,8 @@ _KEPT_FROM_LOOKUPS = 10
 _MEMORY_SECONDS = 10
 _EARNED_PER_ANSWER = 1.1
 _MOST_TOKENS = 50
-_TOKENS_PER_SECOND = 50
+_FIRST_TOKENS = 2
+_TOKENS_PER_SECOND = 4
 _THROTTLE_SECONDS = 1
 _LATE_SECONDS = 0.015
 _LATE_ANSWERS_BORNE = 3
@@ -80,7 +81,9 @@ class Throttle:
     def note(self, *, was_shed: bool) -> None:
         with self._lock:
             if was_shed:
-                self._add(0 if self.is_on() else _MOST_TOKENS)
+                if not self.is_on():
+                    self._tokens = _FIRST_TOKENS
+                    self._filled_at = self._clock()
                 self._off_at = self._clock() + _THROTTLE_SECONDS
             else:
                 self._add(_EARNED_PER_ANSWER)

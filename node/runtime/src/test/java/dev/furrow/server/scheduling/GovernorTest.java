@@ -210,6 +210,8 @@ class GovernorTest {
     Callers all = cluster.add("team", 60, 1.5 * CAPACITY);
     cluster.run(ofSeconds(1));
     cluster.nodes.forEach(node -> node.upkeep.hasWork = node.bulk.hasWork = true);
+    cluster.run(ofMillis(200));
+    cluster.nodes.forEach(node -> node.upkeep.ran = node.bulk.ran = 0);
     all.takeTally();
 
     cluster.run(ofSeconds(3));
@@ -241,6 +243,19 @@ class GovernorTest {
     }
 
     assertThat(bulk.charge(MS, now - MS, now)).isLessThanOrEqualTo(now);
+  }
+
+  @Test
+  void aLoneLongScoreOnACalmNodeIsNotHeldBack() {
+    SimulatedCluster cluster = new SimulatedCluster(14);
+    cluster.add("team", 60, 0.1 * CAPACITY);
+    cluster.run(ofSeconds(1));
+    SimulatedCluster.Worker slow = cluster.nodes.getFirst().bulk;
+
+    slow.hasWork = true;
+    cluster.run(ofMillis(30));
+
+    assertThat(slow.ran).isGreaterThan(20 * MS);
   }
 
   @Test
