@@ -33,7 +33,8 @@ final class Leftovers {
    * @param bulkYields whether the kernel puts bulk work behind requests. It is then limited only
    *     once it has hindered them, or a lone long score would be slow on an idle node.
    */
-  private Leftovers(Allowance upkeep, double leastUpkeep, Allowance bulk, double leastBulk, boolean bulkYields) {
+  private Leftovers(
+      Allowance upkeep, double leastUpkeep, Allowance bulk, double leastBulk, boolean bulkYields) {
     this.bulkYields = bulkYields;
     this.upkeep = upkeep;
     this.bulk = bulk;
