@@ -79,3 +79,50 @@ Vector API is final, or a cache holds compiled code.
 - Callers that reconnected all stayed with the node that came up first. They now move on from it after a 429.
 - A node took its own slow answers for a sick copy's, and forwarded its scores to itself through the read threads. That doubled a cold node's cost until it was fixed, and the rows
   for "before" and for nice 10 and 5 may include it.
+
+## With full tails
+
+The runs above had no tails. These have about 0.6 GB and 14 M rows on each of three nodes of 2 cores, at 3,000 requests/s:
+
+```sh
+furrow bench --shape harrow --borrowers 300 --days 2 --bystanders 150000 --node-memory 6 --quick-set-up --node-cores 2 \
+  --rate 3000 --warmup 35s --ramp 30s --restart-all --trouble-at 5s --duration 60s
+```
+
+Each row is one run, with a profiler attached. To save disk, the set-up's log was cut to its last 200 MB, so the later runs read less of it at the start. Other changes of the same day are in them too.
+
+| | Seconds to 90% | Reading spills, CPU-s a node |
+|---|---|---|
+| Before | 51 | 6.9 |
+| Rows are copied as they are packed, by one thread for each core | 46 | 3.3 |
+| A backlog needs no judging | 39 | 2.8 |
+
+**The aim of 15 s is missed, and the tails were never most of it.** An earlier profile gave them three quarters, but it was of the shards' threads alone. The cores are full from the fifth second on, with these CPU-seconds for each node up to the 40th:
+
+| Compilers | Refusals and cold scores | Replaying the log | Loading models | Opening stores | The main thread | Kafka | Warming the vector kernels | The rest |
+|---|---|---|---|---|---|---|---|---|
+| 23 | 10 | 6 | 4.5 | 3.6 | 3 | 2 | 2.5 | 16 |
+
+Two cores have 30 in 15 s. The log's replay takes about five times what the same rows cost a warm node, since the compilers get under a fifth of a core just then.
+A quarter of loading models was finding each attribute's name again and again, which is now done once.
+
+### Why spills are still read row by row
+
+| Option | Verdict |
+|---|---|
+| Map an image of the tail | Not built. Chunks are filled in place, so an image can't be appended to. One for each quarter of growth would write five times the spills' bytes, and leave a fifth of the rows to insert. Each score would then take a dozen page faults, until all was read anyway. |
+| Spill sorted runs, and serve from them at once | Not built. A score would read up to 360 files, and such a spill [cost three times as much](tails.md#the-spill). |
+| Spill the addresses of the writes | Not built. By estimate it takes 30 ns a row, but ties a stored format to the layout of memory. |
+| **Keep the format, and copy the packed bytes** | Kept. A row went from 390 ns to 210-250, and old spills gain as much. |
+
+So the time still grows with the tails. At that speed eight cores take 1.6 GB a second, which is about what a disk gives, and no format that needs the rows in memory can beat the disk.
+
+### Traffic waits for the warm-up
+
+The warm-up began as soon as the models were loaded. If the stores took longer to open, it found no rows and ended at once, so `/ready` was true of a cold node. It now waits for the copies.
+A node also reports that it is cold, and the others and the Java client ask it last. That holds only for a minority, or after a full stop the first warm node would get everything.
+
+### Next
+
+- Open the stores and load the models from `fed-catalog` while the registry elects. About 5 CPU-seconds are idle then.
+- Try the ahead-of-time cache again. Loading and linking classes takes 5 CPU-seconds.

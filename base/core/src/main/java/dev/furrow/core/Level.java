@@ -34,7 +34,7 @@ public enum Level {
    * names are asked about. A lane keeps a long print, and a floor leaves out its shard's own lanes.
    * Shards' stalls are recorded. An import ranks versions by when they were available. A time's
    * parts go by its table's zone. A purge nulls keys in other entities' rows, and a cutoff takes
-   * withdrawn rows.
+   * withdrawn rows. Logs have compact rows, and a node keeps its newest catalog in parts.
    */
   V0_6(6);
 

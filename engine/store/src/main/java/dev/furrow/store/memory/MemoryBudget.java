@@ -28,6 +28,7 @@ public final class MemoryBudget {
   private final long bytesPerTurn;
   private final long dictionaryLimit;
   private final AtomicLong dictionaries = new AtomicLong();
+  private final AtomicLong filters = new AtomicLong();
 
   /** Dictionaries may take half as much again as the others. */
   public MemoryBudget(long otherBytes, long tailBytes) {
@@ -43,6 +44,15 @@ public final class MemoryBudget {
 
   public void dictionariesGrew(long bytes) {
     dictionaries.addAndGet(bytes);
+  }
+
+  public void filtersGrew(long bytes) {
+    filters.addAndGet(bytes);
+  }
+
+  /** What filters of recent rows may still take. They only save work, so they get little. */
+  public long roomForFilters() {
+    return dictionaryLimit / 4 - filters.get();
   }
 
   /** Whether dictionaries may take any value, and be furnished. */

@@ -46,7 +46,7 @@ final class Appender {
   private final long[] codesOfValues = new long[TextColumn.MOST_CODES];
   private final MemoryBudget budget;
   private final Tables allTables;
-  private long lookUpBytes;
+  private long dictionaryBytes;
 
   // The sums of what the memory tables say of themselves.
   private long tailBytes;
@@ -61,7 +61,7 @@ final class Appender {
     this.budget = budget;
     allTables = tables;
     List<StringDictionary> saved = tables.dictionaries();
-    saved.forEach(dictionary -> chargeLookUps(dictionary.bytes()));
+    saved.forEach(dictionary -> chargeDictionaries(dictionary.bytes()));
     saved.forEach(dictionary -> furnishAndCharge(dictionary, dictionary.bytes()));
   }
 
@@ -211,19 +211,18 @@ final class Appender {
     if (budget.haveDictionariesRoom()) {
       dictionary.furnish();
     }
-    chargeLookUps(dictionary.bytes() - before);
+    chargeDictionaries(dictionary.bytes() - before);
   }
 
-  /** Counts heap for dictionaries, and for whatever else no save frees. */
-  void chargeLookUps(long more) {
+  private void chargeDictionaries(long more) {
     if (more != 0) {
-      lookUpBytes += more;
+      dictionaryBytes += more;
       budget.dictionariesGrew(more);
     }
   }
 
   void close() {
-    chargeLookUps(-lookUpBytes);
+    chargeDictionaries(-dictionaryBytes);
   }
 
   private void addText(Texts texts, int row, int column, int place, MemTable memory) {

@@ -90,7 +90,7 @@ public final class LogApplier {
     tails = budget.tails.newShare();
     others = budget.others.newShare();
     appender = new Appender(budget, tables);
-    plainEvents = new PlainEvents(tables, appender, health);
+    plainEvents = new PlainEvents(tables, appender, budget, health);
     hidden = new HiddenCounts(state.rowsWhileSealed(), loads, health);
     resets = new Resets(tables, appender, health);
     recent = new RecentWrites(state.recentWrites());
@@ -430,6 +430,7 @@ public final class LogApplier {
     synchronized (this) {
       closed = true;
       appender.close();
+      plainEvents.close();
       tails.fillTo(0);
       others.fillTo(0);
       request = requestedFlush;

@@ -16,6 +16,7 @@ import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.RowId;
 import dev.furrow.store.bytes.Health;
+import dev.furrow.store.memory.MemoryBudget;
 import dev.furrow.store.read.RecentVersions;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.StoreTable;
@@ -67,9 +68,11 @@ final class PlainEvents {
   private final Map<Integer, Routing> routings = new HashMap<>();
   private final Tables tables;
   private final Appender appender;
+  private final MemoryBudget budget;
   private final Health health;
 
-  PlainEvents(Tables tables, Appender appender, Health health) {
+  PlainEvents(Tables tables, Appender appender, MemoryBudget budget, Health health) {
+    this.budget = budget;
     this.tables = tables;
     this.appender = appender;
     this.health = health;
@@ -107,14 +110,16 @@ final class PlainEvents {
     return postmarked(kept, acceptedAt);
   }
 
+  void close() {
+    routings.values().forEach(Routing::dropPlaces);
+  }
+
   /** Those of the plain rows that need a look-up. */
   private BitSet contested(
       StoreTable table, ShardWrite entry, ProvenanceColumn records, BitSet plain, long now) {
     RowBatch rows = entry.rows();
-    Routing routing = routings.computeIfAbsent(table.id(), _ -> new Routing(table));
-    long bytesBefore = routing.bytes();
+    Routing routing = routings.computeIfAbsent(table.id(), _ -> new Routing(table, budget));
     BitSet contested = routing.admit(entry, records, plain, now);
-    appender.chargeLookUps(routing.bytes() - bytesBefore);
     if (!contested.isEmpty()) {
       keepRivalled(contested, rows, records, new RecentVersions(table, health, now), now);
     }
@@ -143,7 +148,7 @@ final class PlainEvents {
     BitSet unordered = SharedPlaces.outOfOrder(rows, contested);
     for (int row = contested.nextSetBit(0); row >= 0; row = contested.nextSetBit(row + 1)) {
       int partition = records.partition(row);
-      if (partition < 0 || unordered.get(row)) {
+      if (unordered.get(row)) {
         continue;
       }
       int own = row;

@@ -2,6 +2,7 @@ package dev.furrow.store.write;
 
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.store.memory.MemoryBudget;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentPlaces {
   private static final int FILTERS = 4;
+  private static final int MOST_FILTERS = 12;
   private static final int ROWS_PER_WORD = 4;
   private static final int LEAST_WORDS = 16;
   private static final int MOST_WORDS = 1 << 14;
@@ -39,6 +41,7 @@ final class RecentPlaces {
     }
   }
 
+  private final MemoryBudget budget;
   private Filter newest;
   private long unknownThrough;
   private long bytes;
@@ -49,10 +52,11 @@ final class RecentPlaces {
   /**
    * @param unknownThrough no row that it will not be given was accepted later
    */
-  RecentPlaces(long unknownThrough, long now) {
+  RecentPlaces(long unknownThrough, long now, MemoryBudget budget) {
+    this.budget = budget;
     this.unknownThrough = unknownThrough;
     newest = new Filter(LEAST_WORDS, now);
-    bytes = Long.BYTES * LEAST_WORDS;
+    charge(Long.BYTES * LEAST_WORDS);
   }
 
   /**
@@ -95,23 +99,38 @@ final class RecentPlaces {
     return Math.clamp(wanted, LEAST_WORDS, MOST_WORDS);
   }
 
-  private void begin(int size, long now) {
+  private void begin(int wanted, long now) {
+    long most = Math.min(MOST_BYTES, bytes + budget.roomForFilters());
+    int size =
+        (int)
+            Math.min(
+                wanted, Long.highestOneBit(Math.max(LEAST_WORDS, most / FILTERS / Long.BYTES)));
     Filter begun = new Filter(size, now);
     begun.earlier = newest;
     newest = begun;
-    bytes = (long) Long.BYTES * size;
+    long total = (long) Long.BYTES * size;
     int kept = 1;
     for (Filter last = begun; last.earlier instanceof Filter next; last = next) {
       long more = (long) Long.BYTES * next.words.length;
       // The small ones from the start of a backlog are asked about until its end.
       boolean isWanted = kept++ < FILTERS || next.lastAcceptedAt > now - LEAST_MEMORY;
-      if (!isWanted || bytes + more > MOST_BYTES) {
+      if (!isWanted || total + more > most || kept > MOST_FILTERS) {
         unknownThrough = next.lastAcceptedAt;
         last.earlier = null;
-        return;
+        break;
       }
-      bytes += more;
+      total += more;
     }
+    charge(total);
+  }
+
+  private void charge(long total) {
+    budget.filtersGrew(total - bytes);
+    bytes = total;
+  }
+
+  void close() {
+    charge(0);
   }
 
   long bytes() {

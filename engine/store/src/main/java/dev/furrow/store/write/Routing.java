@@ -9,6 +9,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.Texts;
 import dev.furrow.store.block.Part;
+import dev.furrow.store.memory.MemoryBudget;
 import dev.furrow.store.table.StoreTable;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -34,18 +35,21 @@ final class Routing {
     }
   }
 
+  private static final long MIXED_FOR = Times.MINUTE;
   private static final List<Partitioner> PARTITIONERS = List.of(Partitioner.values());
 
   /** For each, a time after which no row was accepted that it would have put elsewhere. */
   private final Map<Partitioner, Long> keptSince = new EnumMap<>(Partitioner.class);
 
+  private final MemoryBudget budget;
   private int partitions = 1;
   private long lastAcceptedAt;
 
-  /** Null until the rows have followed neither partitioner. */
+  /** Null unless a topic's rows have lately followed neither partitioner. */
   private @Nullable RecentPlaces places;
 
-  Routing(StoreTable table) {
+  Routing(StoreTable table, MemoryBudget budget) {
+    this.budget = budget;
     lastAcceptedAt =
         table.streamedParts().stream().mapToLong(Part::maxAccepted).max().orElse(Times.BEGINNING);
   }
@@ -62,7 +66,7 @@ final class Routing {
       long from = PlainEvents.rivalsAcceptedFrom(records, row, acceptedAt);
       boolean mayShareItsPlace =
           places == null || places.add(rows.entityHash(row), rows.eventTime(row), acceptedAt, from);
-      if (mayShareItsPlace && from <= mixedUntil) {
+      if (mayShareItsPlace && from <= mixedUntil && records.partition(row) >= 0) {
         contested.set(row);
       }
     }
@@ -84,16 +88,26 @@ final class Routing {
       keptSince.put(rule, since);
       least = Math.min(least, since);
     }
-    if (places == null && least == acceptedAt) {
-      places = new RecentPlaces(lastAcceptedAt, acceptedAt);
+    if (least < acceptedAt - MIXED_FOR) {
+      dropPlaces();
+    } else if (places == null && isFromTopic(records, recorded)) {
+      places = new RecentPlaces(lastAcceptedAt, acceptedAt, budget);
     }
     partitions = count;
     lastAcceptedAt = acceptedAt;
     return least;
   }
 
-  long bytes() {
-    return places == null ? 0 : places.bytes();
+  /** Posted rows have no rivals, and a table that has only those needs no filter. */
+  private static boolean isFromTopic(ProvenanceColumn records, BitSet recorded) {
+    return records.partition(recorded.nextSetBit(0)) >= 0;
+  }
+
+  void dropPlaces() {
+    if (places != null) {
+      places.close();
+      places = null;
+    }
   }
 
   private static boolean follows(
