@@ -89,8 +89,18 @@ public record Manifest(
       Map<Integer, Long> hiddenRows,
       Map<Long, Long> rowsWhileSealed,
       byte @Nullable [] recentWrites) {
-    public State {
-      rowsWhileSealed = rowsWhileSealed == null ? Map.of() : rowsWhileSealed;
+    /** Spelt out, since a compact constructor's class file loses what may be null. */
+    public State(
+        Progress progress,
+        List<StreamState> streams,
+        Map<Integer, Long> hiddenRows,
+        Map<Long, Long> rowsWhileSealed,
+        byte @Nullable [] recentWrites) {
+      this.progress = progress;
+      this.streams = streams;
+      this.hiddenRows = hiddenRows;
+      this.rowsWhileSealed = rowsWhileSealed == null ? Map.of() : rowsWhileSealed;
+      this.recentWrites = recentWrites;
     }
   }
 
