@@ -15,6 +15,11 @@ public class ByTurns {
     long score(int model, int borrower, Runnable otherWork, long[] nanos);
 
     long deviceReads();
+
+    /** Moves on by 64 ms, in which a busy key gets more events. */
+    void beat();
+
+    long scoreBusy(int model);
   }
 
   static final com.sun.management.ThreadMXBean THREAD =
@@ -25,10 +30,10 @@ public class ByTurns {
   static byte[] garbage;
   static List<Build> builds;
 
-  /** Takes a node's folder, and then a class path for each build. */
+  /** Takes a folder with a copy of a node's for each build, and then a class path for each build. */
   public static void main(String[] args) throws Exception {
-    builds = Stream.of(args).skip(1).parallel().map(path -> open(args[0], path)).toList();
-    for (int round = 0; round < 3; round++) {
+    builds = IntStream.range(1, args.length).parallel().mapToObj(i -> open(args[0] + "/" + i, args[i])).toList();
+    for (int round = 0; round < Integer.getInteger("warmUps", 3); round++) {
       for (int i = 0; round == 1 && i < 20_000; i++) {
         garbage = new byte[64 << 10]; // so that the collector moves the plans, as in a node
       }
@@ -36,7 +41,11 @@ public class ByTurns {
     }
     for (String kind : System.getProperty("rounds", "warm,cold").split(",")) {
       profile("start,event=cpu,interval=200us,cstack=no");
-      round(kind, Integer.getInteger("count", 2_000));
+      if (kind.equals("busy")) {
+        busyRound();
+      } else {
+        round(kind, Integer.getInteger("count", 2_000));
+      }
       profile("stop,collapsed,file=" + System.getProperty("profiles") + kind + ".txt");
     }
     System.exit(0);
@@ -104,6 +113,28 @@ public class ByTurns {
       if (!Arrays.equals(digests[0], digests[build])) {
         throw new AssertionError("build " + build + " gives other bits");
       }
+    }
+  }
+
+  /** 16 s of a node's share of a busy key's scores. The first round builds the live folds. */
+  static void busyRound() {
+    long[] nanos = new long[builds.size()];
+    long[] digests = new long[builds.size()];
+    for (int beat = 0; beat < 250; beat++) {
+      for (int build = 0; build < builds.size(); build++) {
+        builds.get(build).beat();
+        Random random = new Random(beat);
+        for (int i = 0; i < 8; i++) {
+          doOtherWork();
+          nanos[build] -= THREAD.getCurrentThreadCpuTime();
+          digests[build] += builds.get(build).scoreBusy(random.nextInt(1 << 30));
+          nanos[build] += THREAD.getCurrentThreadCpuTime();
+        }
+      }
+    }
+    System.out.println("busy, us of each build: " + LongStream.of(nanos).mapToObj(all -> all / 2_000_000).toList());
+    if (LongStream.of(digests).distinct().count() > 1) {
+      throw new AssertionError("the builds give other bits");
     }
   }
 

@@ -27,6 +27,11 @@ public class Scores implements ByTurns.Build {
   final Map<Integer, ShardStore> stores = new TreeMap<>();
   final List<Loaded> models = new ArrayList<>();
   final List<Borrower> borrowers = new ArrayList<>();
+  final Random random = new Random(1);
+  Evaluator reader;
+  Borrower busy;
+  long born;
+  long events;
   Catalog catalog;
   long now;
   Evaluator evaluator;
@@ -36,6 +41,7 @@ public class Scores implements ByTurns.Build {
 
   public Scores(Path node) throws Exception {
     open(node);
+    reader = new Evaluator(Reader.waiting());
     KernelWarmUp.await();
   }
 
@@ -59,6 +65,7 @@ public class Scores implements ByTurns.Build {
       stores.put(shard, storage.open(folder, loads, Rounds.of(shard), Throwable::printStackTrace));
       now = Math.max(now, stores.get(shard).readableAt());
     }
+    born = now;
     stores.values().forEach(store -> store.advance(now));
     for (Model model : catalog.models()) {
       ModelSpec spec = model.latest().spec();
@@ -139,12 +146,57 @@ public class Scores implements ByTurns.Build {
     long began = System.nanoTime();
     double score = scorer == null ? 0 : scorer.score(values);
     nanos[2] = System.nanoTime() - began;
+    long digest = digest(score, values);
+    if (fetch != null) {
+      fetch.release();
+    }
+    return digest;
+  }
+
+  /** 190 events of the busiest borrower, of which 3% are late and 1% repeat earlier ones. */
+  @Override
+  public void beat() {
+    int table = models.getFirst().plan.tableIds().findFirst().getAsInt();
+    StoreReader finder = Reader.waiting();
+    Sight sight = Sight.at(now, catalog::loadStates);
+    if (busy == null) {
+      busy = Collections.max(borrowers, Comparator.comparing(one -> finder.events(one.store, table, one.key, 0, now, sight)));
+    }
+    finder.events(busy.store, table, busy.key, born - 8 * Times.DAY, born - 7 * Times.DAY, sight);
+    Block sample = finder.slice(0).block();
+    now += 64 * Times.MILLISECOND;
+    List<FieldType> types = catalog.table(table).schema().types();
+    RowBatch.Builder rows = new RowBatch.Builder(types);
+    for (int i = 0; i < 190; i++) {
+      long number = random.nextInt(100) == 0 ? random.nextLong(events + 1) : events++;
+      SplittableRandom own = new SplittableRandom(number);
+      long late = own.nextInt(100) < 3 ? own.nextLong(Times.SECOND << own.nextInt(18)) : 0;
+      Row row = new Row(types.size()).entity(busy.key).time(born + number * 330 - late);
+      row.id(new UUID(own.nextLong(), own.nextLong()).toString());
+      int at = own.nextInt(sample.rows());
+      for (int field = 0; field < types.size(); field++) {
+        if (!sample.isNull(field, at)) {
+          var _ = types.get(field).equals(FieldType.STRING)
+              ? row.setString(field, sample.text(field, at))
+              : row.set(field, sample.value(field, at));
+        }
+      }
+      rows.add(row);
+    }
+    busy.store.apply(busy.store.position() + 1, now, ShardWrite.streamed(table, rows.build(), List.of()));
+    busy.store.advance(now);
+  }
+
+  @Override
+  public long scoreBusy(int modelNumber) {
+    Plan plan = models.get(modelNumber % models.size()).plan;
+    return digest(0, reader.read(plan, catalog, busy.store, busy.key, now, now, Inputs.NONE));
+  }
+
+  static long digest(double score, Values values) {
     long digest = Double.doubleToLongBits(score) + (values.isDegraded() ? 1 : 0);
     for (int index = 0; index < values.size(); index++) {
       digest = 31 * digest + (values.isPresent(index) ? values.bits(index) : -1);
-    }
-    if (fetch != null) {
-      fetch.release();
     }
     return digest;
   }
