@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.store.block.Columns;
 import dev.furrow.features.expr.Types;
 import dev.furrow.store.Slice;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -38,24 +39,41 @@ final class LiveExtreme extends LiveMeasure {
       int end = batch.startOf(piece + 1);
       Slice slice = folder.fold().sliceAt(batch.placeOf(piece, start));
       int shift = Fold.rowAt(batch.placeOf(piece, start)) - start;
-      int stretch = 0;
-      int stretchEnd = start;
-      for (int row = passing.first(start, end); row >= 0; row = passing.first(row + 1, end)) {
-        if (row >= stretchEnd) {
-          stretch = stretches.at(slice.block().time(row + shift));
-          stretchEnd = slice.block().firstRowFrom(stretches.to(stretch)) - shift;
-        }
+      for (int row = passing.first(start, end); row >= 0; ) {
+        int stretch = stretches.at(slice.block().time(row + shift));
+        int stretchEnd = Math.min(end, slice.block().firstRowFrom(stretches.to(stretch)) - shift);
         long key =
             values == null
-                ? slice.acceptedAt(row + shift)
-                : Types.orderKey(values[row], steps.orderMask(run)) ^ flip;
+                ? lastAccepted(slice, shift, passing, row, stretchEnd)
+                : greatestKey(values, steps.orderMask(run), passing, row, stretchEnd);
         if (key >= greatest.getLong(stretch)) {
           greatest.set(stretch, key);
           onlyBounds.set(stretch, sign == LOST);
           leader = sign == GAINED && key >= greatest.getLong(leader) ? stretch : leader;
         }
+        row = passing.first(stretchEnd, end);
       }
     }
+  }
+
+  private static long lastAccepted(Slice slice, int shift, Selection rows, int from, int to) {
+    long last = Long.MIN_VALUE;
+    for (int row = from; row >= 0; row = rows.first(row + 1, to)) {
+      last = Math.max(last, slice.acceptedAt(row + shift));
+    }
+    return last;
+  }
+
+  private long greatestKey(long[] values, long orderMask, Selection rows, int from, int to) {
+    long key = Long.MIN_VALUE;
+    for (int word = from >> 6; word << 6 < to; word++) {
+      long rest = rows.words[word] & Columns.rowBits(to, word) & ~Columns.rowBits(from, word);
+      for (; rest != 0; rest &= rest - 1) {
+        long value = values[(word << 6) + Long.numberOfTrailingZeros(rest)];
+        key = Math.max(key, Types.orderKey(value, orderMask) ^ flip);
+      }
+    }
+    return key;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.furrow.features.fold;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import static dev.furrow.features.fold.LiveMeasure.GAINED;
 import static dev.furrow.features.fold.LiveMeasure.LOST;
 
@@ -46,6 +48,8 @@ public final class LiveFold {
    * @param buildRows how many one read takes in, besides as many as it would have to fold anyway
    */
   public record Sizes(int stretchRows, int buildRows, long maxBytes) {}
+
+  private static final int JOINED_ROWS = 4096;
 
   private final FoldPlan plan;
   private final Sizes sizes;
@@ -168,12 +172,11 @@ public final class LiveFold {
 
     private boolean accept(ChangeLog log, long target) {
       while (asOf != target) {
-        Change change = log.next(asOf, target, events, effort);
+        boolean isForward = target > asOf;
+        Change change = isForward ? joined(log, target) : next(log, asOf, target);
         if (change == null) {
           return false;
         }
-        effort.add(rowsIn(change.lost()) + rowsIn(change.gained()), plan);
-        boolean isForward = target > asOf;
         List<RowCopy> gained = isForward ? change.gained() : change.lost();
         take(beforeEnd(isForward ? change.lost() : change.gained()), LiveFold.this::startOf, LOST);
         take(beforeEnd(gained), LiveFold.this::startOf, GAINED);
@@ -189,13 +192,45 @@ public final class LiveFold {
       return true;
     }
 
-    private List<RowCopy> beforeEnd(List<RowCopy> sorted) {
-      return sorted.isEmpty() || sorted.getLast().block().maxTime() < end.at()
-          ? sorted
-          : sorted.stream()
-              .map(rows -> rows.before(end.at()))
-              .filter(rows -> rows.to() > 0)
-              .toList();
+    /**
+     * The next changes as one, since a take costs as much as some hundred rows. All losses then come
+     * first, so it stops before a change that may lose a row which an earlier one gained.
+     */
+    private @Nullable Change joined(ChangeLog log, long target) {
+      List<RowCopy> lost = new ArrayList<>();
+      List<RowCopy> gained = new ArrayList<>();
+      long by = asOf;
+      while (by != target && rowsIn(lost) + rowsIn(gained) < JOINED_ROWS) {
+        Change change = next(log, by, target);
+        if (change == null) {
+          return null;
+        }
+        if (by != asOf && change.lost().stream().anyMatch(rows -> rows.maxAcceptedAt() > asOf)) {
+          break;
+        }
+        lost.addAll(change.lost());
+        gained.addAll(change.gained());
+        by = change.by();
+      }
+      return new Change(asOf, by, lost, gained);
+    }
+
+    private @Nullable Change next(ChangeLog log, long from, long target) {
+      Change change = log.next(from, target, events, effort);
+      if (change != null) {
+        effort.add(rowsIn(change.lost()) + rowsIn(change.gained()), plan);
+      }
+      return change;
+    }
+
+    private List<RowCopy> beforeEnd(List<RowCopy> all) {
+      List<RowCopy> before = new ArrayList<>(all.size());
+      for (RowCopy rows : all) {
+        if (rows.block().minTime() < end.at()) {
+          before.add(rows.before(end.at()));
+        }
+      }
+      return before;
     }
 
     /** Takes in some more of the past, and returns whether it now has all. */

@@ -34,6 +34,9 @@ abstract sealed class LiveMeasure
   abstract void take(
       BatchFolder batch, PackedSlots steps, int run, int step, Selection rows, int sign);
 
+  /** Copies what it needs of the slices that it has been given, which then end. */
+  void leaveSlices() {}
+
   /** Makes up for what it has lost, or returns false if only all its rows could. */
   boolean repair(Rereader rows) {
     return true;

@@ -65,6 +65,11 @@ final class LiveMeasures {
     }
     scratch.feed(
         plan, starts, slices, (batch, steps, run, rows) -> take(batch, steps, run, rows, sign));
+    for (Member member : members) {
+      long before = member.measure.bytes();
+      member.measure.leaveSlices();
+      noteGrowth(member.measure.bytes() - before);
+    }
     long[] sums = scratch.cells();
 
     for (int cell = 0; cell < cells.length; cell++) {
@@ -81,10 +86,14 @@ final class LiveMeasures {
       }
       long before = measure.bytes();
       measure.take(batch, steps, run, step, rows, sign);
-      grownBytes += measure.bytes() - before;
-      if (grownBytes > maxBytes) {
-        throw new FoldAllowance.Exceeded();
-      }
+      noteGrowth(measure.bytes() - before);
+    }
+  }
+
+  private void noteGrowth(long bytes) {
+    grownBytes += bytes;
+    if (grownBytes > maxBytes) {
+      throw new FoldAllowance.Exceeded();
     }
   }
 
@@ -115,6 +124,7 @@ final class LiveMeasures {
             }
           }
         });
+    standIn.leaveSlices();
   }
 
   /**

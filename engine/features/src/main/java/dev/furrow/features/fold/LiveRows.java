@@ -12,6 +12,13 @@ import org.jspecify.annotations.Nullable;
  * losing one, it reads on from the worst that it knew.
  */
 final class LiveRows extends LiveMeasure {
+  /** A row of a slice that is being taken in, or else the only row of a copy. */
+  private record Kept(Slice slice, int row, long time, boolean isCopy) {
+    long bytes() {
+      return isCopy ? ((RowCopy) slice).bytes() : 0;
+    }
+  }
+
   private final Measure measure;
   private final Stretches stretches;
   private final boolean wantsOldest;
@@ -20,10 +27,10 @@ final class LiveRows extends LiveMeasure {
   private long bytes;
 
   /** The best first. */
-  private List<RowCopy> kept = new ArrayList<>();
+  private List<Kept> kept = new ArrayList<>();
 
   /** Every row that is at least as good as this one is kept. If it is null, all are. */
-  private @Nullable RowCopy cutoff;
+  private @Nullable Kept cutoff;
 
   LiveRows(Measure measure, Stretches stretches, long maxBytes) {
     this.maxBytes = maxBytes;
@@ -61,18 +68,33 @@ final class LiveRows extends LiveMeasure {
       bytes -= kept.remove(rank).bytes();
       return true;
     }
-    keep(rank, RowCopy.of(slice, row));
+    keep(rank, new Kept(slice, row, slice.block().time(row), /* isCopy= */ false));
     if (kept.size() > limit) {
       bytes -= kept.removeLast().bytes();
-    }
-    if (bytes > maxBytes) {
-      throw new FoldAllowance.Exceeded();
     }
     cutoff = kept.size() == limit ? kept.getLast() : cutoff;
     return true;
   }
 
-  private void keep(int rank, RowCopy row) {
+  /** Most rows that are the best for a moment are beaten before this, and so never copied. */
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  void leaveSlices() {
+    for (int rank = 0; rank < kept.size(); rank++) {
+      Kept row = kept.get(rank);
+      if (!row.isCopy) {
+        Kept copy = new Kept(RowCopy.of(row.slice, row.row), 0, row.time, /* isCopy= */ true);
+        kept.set(rank, copy);
+        cutoff = cutoff == row ? copy : cutoff;
+        bytes += copy.bytes();
+      }
+      if (bytes > maxBytes) {
+        throw new FoldAllowance.Exceeded();
+      }
+    }
+  }
+
+  private void keep(int rank, Kept row) {
     kept.add(rank, row);
     bytes += row.bytes();
   }
@@ -92,25 +114,22 @@ final class LiveRows extends LiveMeasure {
   }
 
   /** Positive if a row is worse than another. */
-  private int compare(Block block, int row, RowCopy other) {
-    int byTime = Long.compare(block.time(row), timeOf(other));
-    int order = byTime != 0 ? byTime : block.compareIds(row, other.block(), 0);
+  private int compare(Block block, int row, Kept other) {
+    int byTime = Long.compare(block.time(row), other.time);
+    int order = byTime != 0 ? byTime : block.compareIds(row, other.slice.block(), other.row);
     return wantsOldest ? order : -Integer.signum(order);
   }
 
-  private static long timeOf(RowCopy row) {
-    return row.block().minTime();
-  }
 
   @Override
   boolean repair(Rereader rows) {
     if (kept.size() == limit || cutoff == null) {
       return true;
     }
-    long time = timeOf(cutoff);
+    long time = cutoff.time;
     LiveRows again = new LiveRows(measure, stretches, maxBytes);
     kept.stream()
-        .filter(row -> timeOf(row) != time)
+        .filter(row -> row.time != time)
         .forEach(row -> again.keep(again.kept.size(), row));
     for (int stretch = stretches.at(time);
         again.kept.size() < limit && stretch >= 0 && stretch < stretches.size();
@@ -131,11 +150,11 @@ final class LiveRows extends LiveMeasure {
   @Override
   void writeTo(Fold fold, int cell) {
     int first = fold.sliceCount();
-    kept.reversed().forEach(fold::add);
+    kept.reversed().forEach(row -> fold.add(row.slice));
     if (measure.kind() == Measure.Kind.NEWEST) {
       fold.partials().newestRows(cell).keepSlices(first, fold.sliceCount());
     } else if (!kept.isEmpty()) {
-      fold.cells()[cell] = timeOf(kept.getFirst());
+      fold.cells()[cell] = kept.getFirst().time;
       fold.cells()[cell + 1] = Fold.place(first, 0);
     }
   }
