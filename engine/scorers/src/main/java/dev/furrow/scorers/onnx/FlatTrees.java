@@ -1,7 +1,5 @@
 package dev.furrow.scorers.onnx;
 
-import java.util.Arrays;
-
 /**
  * Decision trees in one array, walked without a branch. A node with many models finds their trees
  * out of the processor's caches, so all trees go down a level at a time and their misses overlap.
@@ -80,7 +78,9 @@ final class FlatTrees {
   double sum(double[] row, float base) {
     int[] slots = slotsOf(row);
     int[] places = new int[trees];
-    Arrays.setAll(places, tree -> tree);
+    for (int tree = 0; tree < trees; tree++) {
+      places[tree] = tree;
+    }
     while (hasBranch(places)) {
       descend(row, slots, places);
     }

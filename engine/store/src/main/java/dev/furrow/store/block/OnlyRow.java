@@ -10,6 +10,9 @@ import dev.furrow.store.bytes.Buffer;
  * Reads the body of a block with one row, as a stored view's mostly is. See {@link PackedColumns}.
  */
 final class OnlyRow {
+  /** A word has so many, wherever in its first byte they start. */
+  private static final int NIBBLES_AT_ONCE = 15;
+
   private OnlyRow() {}
 
   /** As {@link dev.furrow.store.Block#row}, straight from the bytes. */
@@ -18,19 +21,26 @@ final class OnlyRow {
     Buffer.Cursor in = new Buffer.Cursor().at(body, offset);
     int width = in.count() >>> 1;
     int nibbles = in.position();
-    int next = -1;
-    int at = 0;
-    for (int i = 0; i < fields.length; i++) {
+    int i = 0;
+    while (i < fields.length && FIRST_FIELD + fields[i] < width) {
+      // A manifest mostly takes fields that follow each other.
       int column = FIRST_FIELD + fields[i];
-      if (column != next) {
-        at = skipTo(Math.min(column, width), body, nibbles, width);
-      }
-      int nibble = column < width ? nibbleOf(column, body, nibbles) : NO_CELL;
-      int length = lengthOf(nibble);
-      values[places[i]] = valueAt(body, at, length);
-      nulls[places[i]] = (byte) absenceOf(nibble);
-      at += length;
-      next = column + 1;
+      int end = Math.min(width, column + NIBBLES_AT_ONCE);
+      int at = skipTo(column, body, nibbles, width);
+      long next = Buffer.longAt(body, nibbles + ((column - KIND) >>> 1)) >>> (4 * (column & 1));
+      do {
+        int nibble = (int) next & NO_CELL;
+        int length = lengthOf(nibble);
+        int place = places[i++];
+        values[place] = valueAt(body, at, length);
+        nulls[place] = (byte) absenceOf(nibble);
+        at += length;
+        next >>>= 4;
+      } while (++column < end && i < fields.length && FIRST_FIELD + fields[i] == column);
+    }
+    for (; i < fields.length; i++) {
+      values[places[i]] = 0;
+      nulls[places[i]] = 1;
     }
   }
 
