@@ -80,7 +80,8 @@ class BlockCopiesTest {
     StoreReader reader = Reader.waiting();
     for (int entity = 0; entity < ENTITIES; entity++) {
       int slices =
-          reader.events(harness.store, TABLE, EntityKey.of(entity), 0, Times.NEVER, harness.sight());
+          reader.events(
+              harness.store, TABLE, EntityKey.of(entity), 0, Times.NEVER, harness.sight());
       assertThat(slices).isPositive();
       for (int i = 0; i < 10 * slices; i++) {
         Block block = reader.slice(i % slices).block();

@@ -1,8 +1,8 @@
 package dev.furrow.features.fold;
 
-import dev.furrow.store.block.Columns;
 import dev.furrow.features.expr.Types;
 import dev.furrow.store.Slice;
+import dev.furrow.store.block.Columns;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 

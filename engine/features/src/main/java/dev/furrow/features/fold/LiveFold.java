@@ -1,7 +1,5 @@
 package dev.furrow.features.fold;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import static dev.furrow.features.fold.LiveMeasure.GAINED;
 import static dev.furrow.features.fold.LiveMeasure.LOST;
 
@@ -12,10 +10,12 @@ import dev.furrow.store.Slice;
 import dev.furrow.store.block.RowCopy;
 import dev.furrow.store.read.EntityEvents;
 import dev.furrow.store.read.EntityEvents.Change;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One plan's measures of one busy key, which each read moves to its own two times, forward or back.
@@ -193,8 +193,8 @@ public final class LiveFold {
     }
 
     /**
-     * The next changes as one, since a take costs as much as some hundred rows. All losses then come
-     * first, so it stops before a change that may lose a row which an earlier one gained.
+     * The next changes as one, since a take costs as much as some hundred rows. All losses then
+     * come first, so it stops before a change that may lose a row which an earlier one gained.
      */
     private @Nullable Change joined(ChangeLog log, long target) {
       List<RowCopy> lost = new ArrayList<>();

@@ -120,7 +120,6 @@ final class LiveRows extends LiveMeasure {
     return wantsOldest ? order : -Integer.signum(order);
   }
 
-
   @Override
   boolean repair(Rereader rows) {
     if (kept.size() == limit || cutoff == null) {
