@@ -61,6 +61,7 @@ We took the idea of elastic work from CockroachDB: threads pay for slices of 0.5
 - Growing the allowance until requests were late gave a simulated p99 of 45 ms, in a model whose worker was too greedy. With equal turns, and a loop that is 85% busy counting as late, it is 2 ms at a fifth of the capacity and 8 at three fifths.
 - An allowance starts at its floor and never exceeds twice what is used. Otherwise each job's first 200 ms would be unpaced. For bulk work's CPU that was wrong: a lone score that folds for 20 ms would have taken 160 on an idle node. Its nice value covers the start, so it is limited only once it has hindered requests.
 - At first everything on a bulk thread paid. That would have held a model in its own process, or scores from disk, to a sixteenth of the cores. Work that a door let in now pays only once it has folded for long.
+- A slice ends with a yield, and Linux charges a whole turn for that. Beside two busy threads, one that yielded every 0.5 ms got 8% of the core, where its share was 33%. So work that is due never yields, and other work runs for a quarter of the time that it gave away before it yields again. The same trial then gave it 20%.
 - We kept nice 10 for bulk threads, and so the `excess` pool. Parsers and the JSON writer never call `pace`, and at full priority six such threads would crowd a loop out.
 - We did not merge the small pools into one. Their threads end when idle, and their names are how a node's CPU is accounted for.
 

@@ -32,6 +32,9 @@ public enum Background {
   /** A waiting thread looks this often whether it has become due, or the limit has ended. */
   private static final long LOOK_NANOS = Duration.ofMillis(20).toNanos();
 
+  /** The most time that a thread gives away by yielding, for each unit that it runs. */
+  private static final int YIELDED_FOR_EACH_RUN = 4;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final ThreadLocal<@Nullable Slice> OF_THREAD = new ThreadLocal<>();
 
@@ -161,6 +164,9 @@ public enum Background {
     private long beganAt;
     private long cpuAtBegin;
 
+    /** How long it may run before it yields again. */
+    private long owedNanos;
+
     Slice(Background rank, BooleanSupplier isDue) {
       this.rank = rank;
       this.isDue = isDue;
@@ -172,7 +178,6 @@ public enum Background {
       cpuAtBegin = cpuNanos();
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // Only the time of requests depends on the yield.
     void endIfOver() {
       long now = System.nanoTime();
       if (now - beganAt >= SLICE_NANOS) {
@@ -180,10 +185,22 @@ public enum Background {
         // A thread that was idle has saved nothing up.
         long until = rank.cpu.charge(spent, now - Math.min(spent, now - beganAt), now);
         if (until - now <= 0 && rank.cpu.isLimited(now)) {
-          Thread.yield();
+          giveWay(spent, now);
         }
         await(rank.cpu, until);
         begin();
+      }
+    }
+
+    /**
+     * Linux charges a whole turn for each yield, which on crowded cores would starve the thread.
+     */
+    @SuppressWarnings("ThreadPriorityCheck") // Only the time of requests depends on the yield.
+    private void giveWay(long spent, long now) {
+      owedNanos = Math.max(0, owedNanos - spent);
+      if (owedNanos == 0 && !isDue.getAsBoolean()) {
+        Thread.yield();
+        owedNanos = (System.nanoTime() - now) / YIELDED_FOR_EACH_RUN;
       }
     }
 
