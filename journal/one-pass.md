@@ -73,7 +73,10 @@ Loops took page faults in the spool, 0.9 µs a score on average, and the pages w
 that was short of memory wrote them out and dropped them. A loop then read them back, which holds up every safepoint too.
 
 Sheets are now locked in memory. There are three spares in place of sixteen, which were there to outlast a stalled disk: making files now has a thread of its own, so
-used sheets go round meanwhile. Faults after a write-back remain, at 0.6 µs. The benchmark's limit on the page cache now counts locked pages, or they would have widened it.
+used sheets go round meanwhile. Faults after a write-back remain, at 0.6 µs.
+
+That upset the benchmark's limit on the page cache, which takes a cgroup's dirty pages from its file pages. Locked pages count among the first but not the second, which would have widened the limit by 10 MB.
+**Our first correction was wrong too:** it charged them whenever they were clean, so the limit evicted everything, and device reads rose from 1.33 to 1.69 a request. It now asks the kernel how many of them are dirty.
 
 ## Garbage
 

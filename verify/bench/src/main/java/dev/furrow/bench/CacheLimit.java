@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * <p>A fixed limit would also count the JVM's own memory, which varies by more than a small slice
  * may cache. So whenever the cache is too large, the limit is lowered by the excess and lifted
  * again. The kernel then drops the pages that it would drop on a full machine, and as there,
- * another thread than the node's pays for it. Pages that wait to be written are not counted.
+ * another thread than the node's pays for it. Pages that wait to be written are not counted, nor is
+ * the spool of decisions, whose size does not depend on the data.
  */
 final class CacheLimit implements AutoCloseable {
   /**
@@ -33,6 +34,7 @@ final class CacheLimit implements AutoCloseable {
   private static final long LEAST_BYTES = 4 << 20;
 
   private final Cgroup group;
+  private final SpoolPages spool;
   private final long bytes;
   private final Thread trimmer;
   private volatile long reserved;
@@ -40,6 +42,7 @@ final class CacheLimit implements AutoCloseable {
 
   private CacheLimit(Cgroup group, long bytes) {
     this.group = group;
+    this.spool = new SpoolPages(group);
     this.bytes = bytes;
     this.trimmer = Thread.ofPlatform().daemon().name("cache-limit").start(this::keepTrimming);
   }
@@ -81,8 +84,8 @@ final class CacheLimit implements AutoCloseable {
         Files.readAllLines(group.file("memory.stat")).stream()
             .map(line -> line.split(" ", 2))
             .collect(Collectors.toMap(fields -> fields[0], fields -> fields[1]));
-    long clean =
-        sum(stat, "active_file", "inactive_file", "unevictable") - sum(stat, "dirty", "writeback");
+    long unwritten = sum(stat, "dirty", "writeback") - spool.unwritten(sum(stat, "unevictable"));
+    long clean = sum(stat, "active_file", "inactive_file") - Math.max(0, unwritten);
     long excess = clean - Math.max(LEAST_BYTES, (long) ((bytes - reserved) * AIM));
     if (excess > 0) {
       long usage = Long.parseLong(Files.readString(group.file("memory.usage_in_bytes")).strip());

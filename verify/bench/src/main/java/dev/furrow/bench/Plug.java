@@ -33,13 +33,10 @@ record Plug(Cgroup group) implements AutoCloseable {
   private static final long[] DROP = {0xb7, 0x95};
 
   private static final MethodHandle BPF =
-      function(
+      Libc.function(
           "syscall",
           FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
           Linker.Option.firstVariadicArg(1));
-  private static final MethodHandle OPEN =
-      function("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
-  private static final MethodHandle CLOSE = function("close", FunctionDescriptor.ofVoid(JAVA_INT));
 
   static Plug of(long pid) {
     try {
@@ -54,7 +51,7 @@ record Plug(Cgroup group) implements AutoCloseable {
     List<Integer> descriptors = new ArrayList<>();
     Runnable putBack = () -> descriptors.forEach(Plug::close);
     try (Arena arena = Arena.ofConfined()) {
-      int folder = (int) OPEN.invokeExact(arena.allocateFrom(group.folder().toString()), 0);
+      int folder = (int) Libc.OPEN.invokeExact(arena.allocateFrom(group.folder().toString()), 0);
       descriptors.add(folder);
       MemorySegment load = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       load.set(JAVA_INT, 0, PROG_TYPE_CGROUP_SKB);
@@ -85,7 +82,7 @@ record Plug(Cgroup group) implements AutoCloseable {
 
   private static void close(int descriptor) {
     try {
-      CLOSE.invokeExact(descriptor);
+      Libc.CLOSE.invokeExact(descriptor);
     } catch (Throwable e) {
       throw new AssertionError(e);
     }
@@ -99,11 +96,5 @@ record Plug(Cgroup group) implements AutoCloseable {
   private static FurrowException impossible(Throwable cause) {
     return FurrowException.unavailable(
         "a node can be cut off only by root, on Linux with cgroups of version 2: " + cause);
-  }
-
-  private static MethodHandle function(
-      String name, FunctionDescriptor signature, Linker.Option... options) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
   }
 }
