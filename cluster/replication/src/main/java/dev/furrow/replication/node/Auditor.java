@@ -101,13 +101,12 @@ final class Auditor implements AutoCloseable {
 
   /** Starts the audits that have come due. Called in the protocol's turns. */
   void tick() {
-    int shards = Math.max(1, peers.catalog().placements().size());
     for (int shard : folders.keySet()) {
       ShardStore store = readable(shard);
       if (store != null && store.readableAt() > 0 && peers.catalog().shardMap().has(shard)) {
         // Half an interval on, every copy that is not badly behind can be read at that instant.
         long settled = store.readableAt() - Math.min(interval / 2, Times.MINUTE);
-        long at = settled - Math.floorMod(settled - interval / shards * shard, interval);
+        long at = settled - Math.floorMod(settled - turnOf(shard), interval);
         Long last = auditedAt.put(shard, at);
         CompletableFuture<?> previous = underWay.get(shard);
         boolean due = last != null && last < at;
@@ -122,6 +121,11 @@ final class Auditor implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** It depends on the id alone, or a split would bring half of the other shards' audits due. */
+  private long turnOf(int shard) {
+    return interval / (1 << 16) * (Integer.reverse(shard) >>> 16);
   }
 
   private void audit(int shard, ShardStore store, long at, boolean first) {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Lender implements Leases {
   private static final int ATTEMPTS = 4;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final long SAVE_WAIT_MILLIS = 2_000;
   private static final Duration LEND_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration SCRUB_TIMEOUT = Duration.ofHours(12);
 
@@ -70,6 +71,13 @@ final class Lender implements Leases {
       throw FurrowException.unavailable(peers.self() + " has no newer store of shard " + shard);
     }
     requirePurged(shard, store);
+    // The peer replays whatever the snapshot lacks, which may be a GiB of the log.
+    var _ =
+        store
+            .save()
+            .exceptionally(_ -> null)
+            .completeOnTimeout(null, SAVE_WAIT_MILLIS, MILLISECONDS)
+            .join();
     // The peer will need the log from where this store ends, however long the copy takes.
     Snapshot snapshot = store.snapshot(/* withDerived= */ true);
     return lend(shard, snapshot, snapshot.progress().position(), false);

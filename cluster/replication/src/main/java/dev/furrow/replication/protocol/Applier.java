@@ -8,6 +8,7 @@ import dev.furrow.replication.Receipt;
 import dev.furrow.replication.protocol.ShardLog.Logged;
 import dev.furrow.store.CorruptStoreException;
 import dev.furrow.store.Progress;
+import dev.furrow.store.pacing.Background;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,7 +144,7 @@ final class Applier {
   }
 
   /** Takes the next step towards {@code accepted}, the shard's state at the node's newest time. */
-  void pursue(Progress accepted) {
+  void pursue(Progress accepted, boolean isLearner) {
     if (opened && store.needsOpening()) {
       markClosed();
     }
@@ -162,7 +163,7 @@ final class Applier {
         // The journal lost something that was applied. A flush puts it back on disk.
         store.requestFlush();
       }
-      applyOrTidy(accepted);
+      applyOrTidy(accepted, isLearner);
     }
   }
 
@@ -209,14 +210,18 @@ final class Applier {
     store.advance(readableAt);
   }
 
-  private void applyOrTidy(Progress accepted) {
+  private void applyOrTidy(Progress accepted, boolean isLearner) {
     List<Cut> cuts = log.cutsIn(applied, Math.min(log.logged(), accepted.position()), CUTS_PER_JOB);
     boolean whole = Math.min(log.synced(), log.timesSynced()) >= keepLeftoversUntil;
     if (whole && store.hasLeftovers()) {
       run("tidy", () -> finish(store::deleteLeftovers), _ -> {});
     } else if (!cuts.isEmpty()) {
       Batch batch = new Batch(cuts, log.entriesIn(applied, cuts.getLast().to(), Long.MAX_VALUE));
-      run("apply to", batch.bytes(), batch::apply, _ -> {}, batch::settle);
+      if (isLearner && lagBehind(accepted) > CURRENT_WITHIN_MICROS) {
+        run("apply to", Environment.LENGTHY, batch::applyAsUpkeep, _ -> {}, batch::settle);
+      } else {
+        run("apply to", batch.bytes(), batch::apply, _ -> {}, batch::settle);
+      }
     }
   }
 
@@ -281,6 +286,7 @@ final class Applier {
     private final List<Logged> entries;
     private final List<Receipt> receipts = new ArrayList<>();
     private long reached;
+    private boolean isBetweenCuts;
 
     Batch(List<Cut> cuts, List<Logged> entries) {
       this.cuts = cuts;
@@ -289,6 +295,15 @@ final class Applier {
 
     long bytes() {
       return entries.stream().mapToLong(entry -> entry.slot().size()).sum();
+    }
+
+    /**
+     * No write or read waits for a learner. It pauses only while it holds none of the store's
+     * locks.
+     */
+    boolean applyAsUpkeep() throws IOException {
+      Background.UPKEEP.runIo(() -> !isBetweenCuts, this::apply);
+      return true;
     }
 
     boolean apply() throws IOException {
@@ -302,6 +317,9 @@ final class Applier {
         }
         store.advance(cut.time());
         reached = cut.time();
+        isBetweenCuts = true;
+        Background.pace();
+        isBetweenCuts = false;
       }
       return true;
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 /** Answers the fetches of peers that are behind. Any copy can, whatever its role. */
 final class FetchServer {
   private static final long MAX_BYTES = 1 << 20;
+  private static final long MOST_REPLAYED_BYTES = 4 << 20;
   private static final int MAX_CUTS = 16_384;
 
   private final int shard;
@@ -24,7 +25,10 @@ final class FetchServer {
   }
 
   void serve(String peer, Message.Fetch fetch, long flushed) {
-    List<Logged> entries = log.entriesIn(fetch.after(), fetch.through(), MAX_BYTES);
+    List<Logged> entries =
+        fetch.after() == 0 && isStoreCheaper(flushed)
+            ? List.of()
+            : log.entriesIn(fetch.after(), fetch.through(), MAX_BYTES);
     List<Cut> cuts = log.cutsIn(fetch.timedThrough(), Long.MAX_VALUE, MAX_CUTS);
     if (entries.isEmpty() && fetch.after() < flushed) {
       environment.send(peer, new Message.Offer(shard, fetch.after() + 1));
@@ -44,6 +48,15 @@ final class FetchServer {
             UnreadableEntryException.forgetCause(failure, log);
           });
     }
+  }
+
+  /**
+   * A young shard's log still has all its history. An empty copy that replayed it would flush,
+   * merge and summarise every round again, at many times the cost of copying the result.
+   */
+  private boolean isStoreCheaper(long flushed) {
+    List<Logged> start = log.entriesIn(0, flushed, MOST_REPLAYED_BYTES);
+    return !start.isEmpty() && start.getLast().position() < flushed;
   }
 
   private static List<Entry> read(List<Logged> entries) throws UnreadableEntryException {

@@ -202,7 +202,7 @@ final class Replica {
     if (parent != null) {
       applier.forkIfBehind(parent.applier);
     }
-    applier.pursue(accepted);
+    applier.pursue(accepted, role(placement) == Role.LEARNER);
     if (isBud || !applier.isSettledBy(accepted)) {
       return;
     }

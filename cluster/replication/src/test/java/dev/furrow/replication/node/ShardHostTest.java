@@ -508,6 +508,34 @@ class ShardHostTest {
   }
 
   @Test
+  void aNewCopyTakesAPeersFilesThoughALongLogReachesBackToTheStart() throws IOException {
+    cluster.found(1, 1, "a", "b");
+    for (Path wal = cluster.dataOf("a").resolve("wal"); bytesIn(wal) < 6 << 20; ) {
+      write("a", 50_000);
+    }
+    Futures.await(cluster.host("a").local(0).flush());
+    List<String> runs = segmentsOf("a");
+
+    cluster.addLearner(0, "b");
+
+    assertHoldEverything("b");
+    assertThat(segmentsOf("b")).containsAnyElementsOf(runs);
+  }
+
+  private static long bytesIn(Path logs) throws IOException {
+    return list(logs).stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  private List<String> segmentsOf(String node) throws IOException {
+    try (Stream<Path> files = Files.walk(cluster.dataOf(node).resolve("shards/0"))) {
+      return files
+          .map(file -> file.toFile().getName())
+          .filter(name -> name.endsWith(".seg"))
+          .toList();
+    }
+  }
+
+  @Test
   void aStagedLoadMovesWithItsShard() throws IOException {
     cluster.retainedLogBytes = 0;
     cluster.found(1, 1, "a", "b");

@@ -40,7 +40,7 @@ class ApplierTest {
                 });
     applier =
         new Applier(0, new ShardLog(0, environment), new PendingWrites(), environment, () -> {});
-    applier.pursue(Progress.START);
+    applier.pursue(Progress.START, /* isLearner= */ false);
     succeed.accept(Progress.START);
     copyFrom("n2");
   }
@@ -65,7 +65,7 @@ class ApplierTest {
   private void copyFrom(String peer) {
     millis += 1_000;
     applier.restoreFrom(peer);
-    applier.pursue(Progress.START);
+    applier.pursue(Progress.START, /* isLearner= */ false);
   }
 
   private static <T> T standIn(Class<T> type, InvocationHandler answers) {

@@ -115,9 +115,14 @@ public enum Background {
 
   /** As {@link #run}, for work on files that has no deadline. */
   public void runIo(Io work) throws IOException {
+    runIo(() -> false, work);
+  }
+
+  /** As {@link #run}, for work on files. */
+  public void runIo(BooleanSupplier isDue, Io work) throws IOException {
     IOException failure =
         call(
-            () -> false,
+            isDue,
             () -> {
               try {
                 work.run();
