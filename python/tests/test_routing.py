@@ -1,7 +1,12 @@
+import json
 import random
 import re
+import threading
 import time
+from contextlib import closing, suppress
 from fractions import Fraction
+from functools import partial
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import httpx
@@ -10,6 +15,7 @@ import xxhash
 from conftest import running
 
 import furrow
+from furrow._http import Connection
 from furrow._routing import Router, Topology
 from furrow.results import Json
 
@@ -100,6 +106,57 @@ def test_keys_find_their_shard_while_shards_split(splits: int) -> None:
     for key in random.Random(splits).sample(range(10**9), 300):
         place = Fraction(xxhash.xxh3_64_intdigest(str(key).encode()), 2**64)
         assert topology.copies_of(key) == [str(low) for low, high in ranges if low <= place < high]
+
+
+class Copy(ThreadingHTTPServer):
+    """One of two nodes with a copy of the only shard."""
+
+    def __init__(self, topology: Json) -> None:
+        super().__init__(("127.0.0.1", 0), CopyHandler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.topology = topology
+        topology["nodes"].append({"name": self.url, "url": self.url, "live": True})
+        topology["placement"][0].append(self.url)
+        self.awake = threading.Event()
+        self.awake.set()
+        threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
+
+
+class CopyHandler(BaseHTTPRequestHandler):
+    server: Copy
+
+    def do_GET(self) -> None:
+        self.answer(self.server.topology)
+
+    def do_POST(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.awake.wait()
+        self.answer({"by": self.server.url})
+
+    def answer(self, body: Json) -> None:
+        with suppress(ConnectionError):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+
+def test_a_frozen_copy_holds_a_score_for_only_a_part_of_its_wait() -> None:
+    topology: Json = {"shards": 1, "splits": 0, "nodes": [], "placement": [[]]}
+    primary, other = Copy(topology), Copy(topology)
+    with closing(Connection([other.url], "token", None)) as cluster:
+        score = partial(cluster.look_up, "/score", {"entity": 1}, wait=8)
+        deadline = time.monotonic() + 60
+        while score()["by"] != primary.url or len(cluster._own().nodes.reachable_copies(1)) < 2:
+            assert time.monotonic() < deadline
+        primary.awake.clear()
+        began = time.monotonic()
+
+        assert score()["by"] == other.url
+        assert time.monotonic() - began < 8
+    primary.awake.set()
+    for copy in (primary, other):
+        copy.shutdown()
+        copy.server_close()
 
 
 def test_a_busy_client_s_scores_are_not_forwarded(tmp_path: Path) -> None:

@@ -32,6 +32,7 @@ _CONNECT_SECONDS = 2.0
 _PROBE_SECONDS = 1.0
 _BUSY_PROBE_SECONDS = 3.0
 _PAUSE_SECONDS = 0.1
+_SHARE_FOR_THE_FIRST_COPY = 1 / 8
 _LONGEST_PAUSE_SECONDS = 0.5
 _WRITE_SECONDS = 2.0
 _WRITE_SECONDS_PER_MIB = 2.0
@@ -312,7 +313,6 @@ class Connection:
             "Idempotency-Key": str(uuid.uuid4()),
             "Furrow-Timeout": str(round(wait * 1_000)),
         } | headers
-        timeout = httpx.Timeout(wait, connect=_CONNECT_SECONDS)
         deadline = time.monotonic() + retry_for
         untrusted: set[str] = set()
         pause = _PAUSE_SECONDS
@@ -321,6 +321,10 @@ class Connection:
         retries_paid = 0
         own = self._own()
         own.budget.earn()
+        patient = httpx.Timeout(wait, connect=_CONNECT_SECONDS)
+        # Routing takes every client to every node, so a frozen one must not hold them all for long.
+        has_spare_copy = len(own.nodes.reachable_copies(entity)) > 1
+        first = httpx.Timeout(wait * _SHARE_FOR_THE_FIRST_COPY) if has_spare_copy else patient
         while True:
             for url in own.nodes.in_order(entity):
                 if not lookup and own.is_frozen(url, _PROBE_SECONDS * pause / _PAUSE_SECONDS):
@@ -343,7 +347,7 @@ class Connection:
                 if in_doubt and any(failure.code == "outcome_unknown" for failure in failures):
                     headers = headers | in_doubt
                 began = time.monotonic()
-                send = own.pool(url).request
+                send, timeout = own.pool(url).request, patient if failures else first
                 call = partial(send, method, url + target, content=content, headers=headers, timeout=timeout)
                 try:
                     response = call() if lookup else own.watch(url, call)

@@ -93,9 +93,12 @@ class Router:
     def in_order(self, entity: object = None) -> list[str]:
         """The entity's sound copies, and then the given nodes, with the slow and dead ones last."""
         topology, now = self._topology, self._clock()
-        copies = [url for url in topology.copies_of(entity) if url in self._reachable]
+        copies = self.reachable_copies(entity)
         copies.sort(key=lambda url: self._suspect_until.get(url, now) > now)
         return sorted(dict.fromkeys([*copies, *self._given.in_order()]), key=topology.unwell.__contains__)
+
+    def reachable_copies(self, entity: object) -> list[str]:
+        return [url for url in self._topology.copies_of(entity) if url in self._reachable]
 
     def count_score(self) -> None:
         self._scores += 1
