@@ -1,19 +1,16 @@
 package dev.furrow.server.node;
 
-import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
-import dev.furrow.core.Level;
 import dev.furrow.core.ShardMap;
-import dev.furrow.net.Crew;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.MessageType;
-import dev.furrow.net.NodeAddress;
 import dev.furrow.net.Transport;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.node.Attempts.Call;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.Ticket;
@@ -25,13 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Runs named functions on whichever copy of a shard can answer, this node's first. */
 public final class ShardCalls {
@@ -53,9 +46,9 @@ public final class ShardCalls {
     WHOLE_COPY(
         BACKGROUND.message, BACKGROUND.catchUpWait, Duration.ofHours(12), BACKGROUND.patience);
 
-    private final MessageType message;
+    final MessageType message;
     private final Duration catchUpWait;
-    private final Duration timeout;
+    final Duration timeout;
     private final Duration patience;
 
     Pace(MessageType message, Duration catchUpWait, Duration timeout, Duration patience) {
@@ -97,13 +90,9 @@ public final class ShardCalls {
   private final Accounts accounts;
   private final NotFoundCheck notFoundCheck;
   private final CopyChoice copies;
-  private final HedgeBudget hedges = new HedgeBudget();
-  private final LongAdder furtherAttempts = new LongAdder();
+  private final Attempts attempts;
   private final Map<String, Registered> functions = new ConcurrentHashMap<>();
   private final Map<CallId, Ticket> running = new ConcurrentHashMap<>();
-
-  /** From a random start, so that a restarted node does not cancel the calls of its past life. */
-  private final AtomicLong numbers = new AtomicLong(ThreadLocalRandom.current().nextLong());
 
   public ShardCalls(
       LocalNode self,
@@ -120,6 +109,13 @@ public final class ShardCalls {
     this.accounts = accounts;
     notFoundCheck = new NotFoundCheck(timeline);
     copies = new CopyChoice(self.name(), transport, timeline, shards);
+    attempts =
+        new Attempts(
+            self.name(),
+            transport,
+            timeline,
+            copies,
+            (call, ticket) -> runHere(call.name(), call.shard(), call.time(), call.body(), ticket));
     transport.on(Pace.INTERACTIVE.message, (caller, body) -> answer(caller, body, false));
     transport.on(Pace.BACKGROUND.message, (caller, body) -> answer(caller, body, false));
     transport.on(MessageType.TIMED_CALL, (caller, body) -> answer(caller, body, true));
@@ -141,7 +137,7 @@ public final class ShardCalls {
 
   /** How often a call has gone to a further copy, in a race or after a failure. */
   public long furtherAttempts() {
-    return furtherAttempts.sum();
+    return attempts.further();
   }
 
   /** Registers a function whose request and result travel as JSON. */
@@ -206,20 +202,10 @@ public final class ShardCalls {
 
       @Override
       public CompletableFuture<R> elsewhere(int shard, long time, Q request) {
-        List<String> others = copies.byPreference(timeline.catalog(), shard, time, null);
-        others.remove(self.name());
-        return others.isEmpty()
-            ? Futures.refusal(FurrowException.unavailable("the shard has no other copy"))
-            : race(
-                    others,
-                    name,
-                    pace,
-                    pace.patience,
-                    shard,
-                    time,
-                    encode.apply(request),
-                    Ticket.current())
-                .thenApply(decode);
+        byte[] body = encode.apply(request);
+        return attempts
+            .onAnotherNode(new Call(name, pace, pace.patience, shard, time, body, Ticket.current()))
+            .thenApply(decode);
       }
 
       @Override
@@ -267,7 +253,8 @@ public final class ShardCalls {
 
   private CompletableFuture<byte[]> call(
       String name, Pace pace, Duration patience, int shard, long time, byte[] body, Ticket ticket) {
-    CompletableFuture<byte[]> direct = race(name, pace, patience, shard, time, body, ticket);
+    CompletableFuture<byte[]> direct =
+        attempts.onAnyCopy(new Call(name, pace, patience, shard, time, body, ticket));
     // A client can turn to another node. The cluster's own work, such as reading a topic, can't.
     return ticket.equals(Ticket.CLUSTER) && pace == Pace.INTERACTIVE
         ? direct.exceptionallyCompose(
@@ -296,186 +283,9 @@ public final class ShardCalls {
 
   private CompletableFuture<byte[]> callOnBehalf(Bytes.Reader in) {
     Pace pace = Pace.INTERACTIVE;
-    return race(
-        in.string(), pace, pace.patience, in.count(), in.int64(), in.sized(), Ticket.CLUSTER);
-  }
-
-  private CompletableFuture<byte[]> race(
-      String name, Pace pace, Duration patience, int shard, long time, byte[] body, Ticket whole) {
-    // Only an event loop sends calls together, and the cluster's one ticket is no single request's.
-    boolean isBatched = Crew.Member.ofThisThread() != null && !whole.equals(Ticket.CLUSTER);
-    List<String> nodes =
-        copies.byPreference(timeline.catalog(), shard, time, isBatched ? whole.lastCalled() : null);
-    return race(nodes, name, pace, patience, shard, time, body, whole);
-  }
-
-  private CompletableFuture<byte[]> race(
-      List<String> nodes,
-      String name,
-      Pace pace,
-      Duration patience,
-      int shard,
-      long time,
-      byte[] body,
-      Ticket whole) {
-    hedges.earn();
-    return Hedge.race(
-        nodes, patience, new Outgoing(name, pace, patience, shard, time, body, whole));
-  }
-
-  /** One call of this node's, which may go to several copies. */
-  private final class Outgoing implements Hedge.Caller<byte[]> {
-    private final Catalog catalog = timeline.catalog();
-    private final String name;
-    private final Pace pace;
-    private final Duration patience;
-    private final int shard;
-    private final long time;
-    private final byte[] body;
-    private final Ticket whole;
-    private final boolean isAwaited;
-    private volatile boolean hasAsked;
-    private volatile boolean wasRacedEarly;
-
-    Outgoing(
-        String name,
-        Pace pace,
-        Duration patience,
-        int shard,
-        long time,
-        byte[] body,
-        Ticket whole) {
-      this.name = name;
-      this.pace = pace;
-      this.patience = patience;
-      this.shard = shard;
-      this.time = time;
-      this.body = body;
-      this.whole = whole;
-      isAwaited = pace == Pace.INTERACTIVE;
-    }
-
-    @Override
-    public boolean isWorthRacing(String node) {
-      return !timeline.liveNodes().contains(node)
-          || (isAwaited && (copies.isSilent(node) || hedges.spendOnRace()));
-    }
-
-    @Override
-    public boolean isWorthRacingEarly(String node, long askedAt, long now) {
-      if (!isAwaited || !copies.hasStalled(node, askedAt, now) || !hedges.spendOnEarlyRace()) {
-        return false;
-      }
-      wasRacedEarly = true;
-      return true;
-    }
-
-    @Override
-    public boolean isWorthRetrying() {
-      return !isAwaited || hedges.spendOnRetry();
-    }
-
-    @Override
-    public boolean isSilent(String node) {
-      return isAwaited && copies.isSilent(node);
-    }
-
-    @Override
-    public @Nullable FurrowException whyEnded() {
-      return whole.whyEnded();
-    }
-
-    @Override
-    public CompletableFuture<byte[]> ask(String node) {
-      boolean isFurther = hasAsked;
-      hasAsked = true;
-      if (isFurther) {
-        furtherAttempts.increment();
-      }
-      return node.equals(self.name()) ? askOwnCopy() : askPeer(node, isFurther);
-    }
-
-    private CompletableFuture<byte[]> askOwnCopy() {
-      Ticket ticket = whole.forAttempt();
-      CompletableFuture<byte[]> attempt = Futures.copy(runHere(name, shard, time, body, ticket));
-      var _ =
-          attempt.whenComplete(
-              (_, failure) -> {
-                if (isGivenUp(attempt, failure)) {
-                  ticket.cancel();
-                }
-              });
-      return attempt;
-    }
-
-    private CompletableFuture<byte[]> askPeer(String node, boolean isFurther) {
-      long began = System.nanoTime();
-      NodeAddress address = Addresses.of(catalog.node(node));
-      long number = numbers.incrementAndGet();
-      CompletableFuture<byte[]> attempt = send(node, address, number);
-      var _ =
-          attempt.whenComplete(
-              (_, failure) -> {
-                if (isGivenUp(attempt, failure)) {
-                  byte[] which = new Bytes.Writer().int64(number).toArray();
-                  transport.send(address, MessageType.CANCEL_CALL, which);
-                }
-                if (isAwaited) {
-                  judge(node, isFurther, began, attempt.isCancelled(), failure);
-                }
-              });
-      return attempt;
-    }
-
-    private void judge(
-        String node, boolean isFurther, long began, boolean hasLost, @Nullable Throwable failure) {
-      copies.note(node, began, hasLost ? null : failure);
-      if (failure == null
-          && isFurther
-          && !wasRacedEarly
-          && System.nanoTime() - began < patience.toNanos()) {
-        hedges.refund();
-      }
-    }
-
-    private CompletableFuture<byte[]> send(String node, NodeAddress address, long number) {
-      Bytes.Writer out = new Bytes.Writer(body.length + 96).int64(number);
-      whole.writeTo(out);
-      whole.noteCallTo(node);
-      out.string(name).varint(shard).int64(time).sized(body);
-      boolean isTimed = isAwaited && catalog.cluster().level().isAtLeast(Level.V0_6);
-      MessageType type = isTimed ? MessageType.TIMED_CALL : pace.message;
-      CompletableFuture<byte[]> attempt = new CompletableFuture<>();
-      var _ =
-          transport
-              .call(address, type, out.toArray(), pace.timeout)
-              .whenComplete(
-                  (reply, failure) -> {
-                    copies.heardFrom(node);
-                    if (failure != null) {
-                      Futures.refuse(attempt, FurrowException.of(failure));
-                      return;
-                    }
-                    try {
-                      attempt.complete(isTimed ? untimed(reply, whole) : reply);
-                    } catch (RuntimeException malformed) {
-                      attempt.completeExceptionally(malformed);
-                    }
-                  });
-      return attempt;
-    }
-  }
-
-  private static byte[] untimed(byte[] reply, Ticket ticket) {
-    Bytes.Reader in = new Bytes.Reader(reply);
-    ticket.noteQueued(in.varint());
-    return in.sized();
-  }
-
-  /** Whether an attempt has ended by losing a race or timing out, while its work may go on. */
-  private static boolean isGivenUp(CompletableFuture<?> attempt, @Nullable Throwable failure) {
-    return attempt.isCancelled()
-        || (failure != null && FurrowException.of(failure).code() == ErrorCode.OUTCOME_UNKNOWN);
+    return attempts.onAnyCopy(
+        new Call(
+            in.string(), pace, pace.patience, in.count(), in.int64(), in.sized(), Ticket.CLUSTER));
   }
 
   private CompletableFuture<byte[]> answer(String caller, byte[] message, boolean isTimed) {
