@@ -114,7 +114,7 @@ def test_many_keys_are_read_at_both_times(client: furrow.Client, view: str) -> N
     client.patch(view, ROWS.slice(1).set_column(3, "amount", pa.array([8])))
 
     def read(**times: datetime | None) -> list[list[object]]:
-        table = client.read_many([2, 9, 1], amounts, **times).table
+        table = client.read_many([2, 90817263, 1], amounts, **times).table
         return [table[name].to_pylist() for name in ("paid", "before", "_unknown_entity")]
 
     unknown = [False, True, False]

@@ -27,7 +27,7 @@ public record ChangeStamp(
     long low) {
   /** Their order is stored. */
   public enum Kind {
-    /** An insertion, update or deletion. */
+    /** An insertion, update or deletion, unless it is an {@link #INSERTION}. */
     CHANGE,
     /** A row of a whole snapshot. */
     SNAPSHOT_ROW,
@@ -40,7 +40,14 @@ public record ChangeStamp(
     /** Has the shard retract this row, unless the feed has given it since the last reset. */
     SWEEP,
     /** Says that the shard has had those for all rows, after the reset that was sent then. */
-    SWEPT
+    SWEPT,
+    /** One of PostgreSQL's, which may come while another row still has its id. */
+    INSERTION;
+
+    /** Whether it has a place in the database's log. */
+    public boolean isLogged() {
+      return this == CHANGE || this == INSERTION || this == TRUNCATION;
+    }
   }
 
   public static final int OUT_OF_TURN = -1;
@@ -105,7 +112,27 @@ public record ChangeStamp(
   }
 
   public boolean isLogged() {
-    return kind == Kind.CHANGE || kind == Kind.TRUNCATION;
+    return kind.isLogged();
+  }
+
+  /** Whether it is further on in the same transaction as another, and was read after it. */
+  public boolean continues(ChangeStamp other) {
+    return isLogged()
+        && other.isLogged()
+        && madeAt == other.madeAt
+        && high == other.high
+        && followsInTurn(other);
+  }
+
+  public boolean repeats(ChangeStamp other) {
+    return isLogged() && kind == other.kind && compareInLog(other) == 0;
+  }
+
+  /** Whether it was read after another, from the same partition, and is not that one again. */
+  public boolean followsInTurn(ChangeStamp other) {
+    return partition != OUT_OF_TURN
+        && partition == other.partition
+        && (!other.isLogged() || compareInLog(other) > 0);
   }
 
   /** Of a reset: once the topic is read up to this time, the shard has all that it left. */

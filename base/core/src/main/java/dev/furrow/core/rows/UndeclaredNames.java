@@ -25,7 +25,7 @@ public final class UndeclaredNames {
   /** Those in any flattening, their like in other tools, and the flags of soft deletions. */
   private static final Pattern SIGN_OF_DELETION =
       Pattern.compile(
-          "(?i)(?:^|[^a-z0-9])op(?:_?type|_?code)?$|_change_type$|\\$(?:operation|action)$|deleted");
+          "(?i)(?:^|[^a-z0-9])op(?:_?type|_?code)?$|_change_(?:type|oper)$|^cdc_?op$|^is_?delete$|\\$(?:operation|action)$|deleted");
 
   private static final int MOST_REMEMBERED = 4_096;
   private static final int MOST_REMEMBERED_CHARS = 1 << 20;

@@ -32,17 +32,37 @@ import org.jspecify.annotations.Nullable;
 /** Finds what a mirror has at one entity and time. Every copy finds the same. */
 public final class MirrorNotes {
   /** The last that the feed has said of a row. */
-  public record Standing(ChangeStamp stamp, boolean isThere) {
+  public record Standing(ChangeStamp stamp, int rows) {
     public static final List<FieldType> TYPES =
         Collections.nCopies(ChangeStamp.CELLS + 1, FieldType.LONG);
 
+    public boolean isThere() {
+      return rows > 0;
+    }
+
+    /**
+     * What a later change leaves. Under a deferred constraint, as when ids are renumbered, a row
+     * may come before the one that had its id has gone. Both do so within one transaction.
+     */
+    public Standing after(ChangeStamp change, boolean isRetraction) {
+      if (change.repeats(stamp)) {
+        return new Standing(change, isRetraction ? rows : Math.max(1, rows));
+      }
+      int sharing = change.continues(stamp) ? rows : Math.min(rows, 1);
+      if (isRetraction) {
+        return new Standing(change, Math.max(0, sharing - 1));
+      }
+      boolean joins = change.kind() == ChangeStamp.Kind.INSERTION && change.followsInTurn(stamp);
+      return new Standing(change, joins ? sharing + 1 : Math.max(1, sharing));
+    }
+
     /** Whether the database has the row, as far as is known since a reset. */
     public boolean outlives(@Nullable ChangeStamp reset) {
-      return isThere && (reset == null || !stamp.precedes(reset));
+      return isThere() && (reset == null || !stamp.precedes(reset));
     }
 
     public Row toNote() {
-      Row note = new Row(TYPES.size()).set(ChangeStamp.CELLS, isThere ? 1 : 0);
+      Row note = new Row(TYPES.size()).set(ChangeStamp.CELLS, rows);
       long[] cells = stamp.cells();
       for (int cell = 0; cell < cells.length; cell++) {
         note.set(cell, cells[cell]);
@@ -73,7 +93,7 @@ public final class MirrorNotes {
         (id, note) -> {
           IntToLongFunction cell = field -> note.block().value(field, note.row());
           found.put(
-              id, new Standing(ChangeStamp.of(cell), cell.applyAsLong(ChangeStamp.CELLS) != 0));
+              id, new Standing(ChangeStamp.of(cell), (int) cell.applyAsLong(ChangeStamp.CELLS)));
         });
     return found;
   }

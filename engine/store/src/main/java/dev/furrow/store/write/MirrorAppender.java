@@ -106,6 +106,7 @@ final class MirrorAppender {
     RowId id = RowId.of(rows, row);
     ChangeStamp stamp = rows.stamp(row);
     boolean isThere = !rows.isRetraction(row);
+    Standing next = new Standing(stamp, isThere ? 1 : 0);
     if (here.standings.get(id) instanceof Standing last
         && (reset == null || !last.stamp().precedes(reset))) {
       if (!stamp.replaces(last.stamp(), isThere)) {
@@ -115,8 +116,12 @@ final class MirrorAppender {
       if (stamp.kind() == ChangeStamp.Kind.REREAD_ROW && last.stamp().isLogged()) {
         stamp = last.stamp();
       }
+      next = last.after(stamp, !isThere);
     }
-    note(row, here, id, new Standing(stamp, isThere));
+    note(row, here, id, next);
+    if (next.isThere() != isThere) {
+      return; // It was the other row of this id that went.
+    }
     if (!stamp.isOfView()) {
       kept.add(rows, row);
       return;
@@ -133,7 +138,7 @@ final class MirrorAppender {
     if (reset.isOfView()) {
       for (var each : List.copyOf(here.standings.entrySet())) {
         if (each.getValue().isThere() && !each.getValue().outlives(reset)) {
-          note(row, here, each.getKey(), new Standing(each.getValue().stamp(), false));
+          note(row, here, each.getKey(), new Standing(each.getValue().stamp(), 0));
         }
       }
       lastChanges.put(placeOf(row), row);

@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -39,6 +40,11 @@ class DebeziumChangesTest {
     NEW_BORROWER("UPDATE @ SET borrower = 2 WHERE id = 1"),
     NO_BORROWER("UPDATE @ SET borrower = NULL WHERE id = 1"),
     NEW_ID("UPDATE @ SET id = 11 WHERE id = 1"),
+    RENUMBERED(
+        """
+        ALTER TABLE @ DROP CONSTRAINT renumbered_pkey, ADD PRIMARY KEY (id) DEFERRABLE;
+        INSERT INTO @ VALUES (11, 3, current_date - 1, 1), (12, 3, current_date - 1, 20), (13, 3, current_date - 1, 20);
+        UPDATE @ SET id = id + 1 WHERE borrower = 3"""),
     DELETION("DELETE FROM @ WHERE id = 1"),
     TRUNCATE("TRUNCATE @"),
     REFILLED("BEGIN; TRUNCATE @; INSERT INTO @ VALUES (1, 3, now() - interval '1 day', 7); COMMIT"),
@@ -107,6 +113,27 @@ class DebeziumChangesTest {
   @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "UNSEEN.*")
   void aChangeGivesWhatSqlGives(Change change) {
     TABLES.get(change).assertEqualsSql(changedBy);
+  }
+
+  @Order(2)
+  @Test
+  void anInsertionThatWaitedForItsRivalsDeletionStands() {
+    Payments table = TABLES.get(Change.INSERT);
+    String insert = "INSERT INTO @ VALUES (7, 3, current_date - 1, %d);";
+    String waiting = "SELECT 1 FROM pg_stat_activity WHERE wait_event = ";
+    CompletableFuture<?> rival =
+        CompletableFuture.runAsync(
+            () ->
+                table.sql(
+                    "BEGIN;"
+                        + insert.formatted(1)
+                        + "DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.1); END LOOP; END $$;"
+                        + "DELETE FROM @ WHERE id = 7; COMMIT"));
+    eventually().until(() -> !table.sql(waiting + "'PgSleep'").isEmpty());
+    table.sql(insert.formatted(500));
+    rival.join();
+
+    table.assertEqualsSql(Times.wallClock());
   }
 
   @Order(2)

@@ -19,6 +19,7 @@ record Envelope(JsonNode tree) {
   /** The end of the year 9999, which keeps sums of times from overflowing. */
   private static final long LAST_MILLI = 253_402_300_799_999L;
 
+  private static final Pattern SEQUENCE = Pattern.compile("\\[\\s*\"(\\d{1,19})\"\\s*,.*");
   private static final Pattern BINLOG = Pattern.compile(".*\\.(\\d{1,18})");
   private static final Pattern SQL_SERVER_LSN =
       Pattern.compile("\\p{XDigit}{8}:\\p{XDigit}{8}:\\p{XDigit}{4}");
@@ -38,7 +39,8 @@ record Envelope(JsonNode tree) {
   ChangeStamp stamp(Connector connector) {
     Kind kind =
         switch (op()) {
-          case "c", "u", "d" -> Kind.CHANGE;
+          case "c" -> text("connector").equals("postgresql") ? Kind.INSERTION : Kind.CHANGE;
+          case "u", "d" -> Kind.CHANGE;
           case "t" -> Kind.TRUNCATION;
           case "r" ->
               text("snapshot").equalsIgnoreCase("incremental")
@@ -49,7 +51,7 @@ record Envelope(JsonNode tree) {
     requireOwn(connector);
     boolean isOfView = connector.viewId() != null;
     long sentAt = timeIn(tree);
-    if (kind != Kind.CHANGE && kind != Kind.TRUNCATION) {
+    if (!kind.isLogged()) {
       return ChangeStamp.unlogged(kind, isOfView, sentAt, 0);
     }
     long[] position = position();
@@ -103,10 +105,10 @@ record Envelope(JsonNode tree) {
     }
   }
 
-  /** It need only order the changes of one row, which its lock keeps in the order of the log. */
+  /** It need only order the changes of one row. */
   private long[] position() {
     return switch (text("connector")) {
-      case "postgresql" -> new long[] {number("lsn"), 0, 0};
+      case "postgresql" -> new long[] {previousCommit(), number("lsn"), 0};
       case "mysql", "mariadb" -> {
         Matcher file = BINLOG.matcher(text("file"));
         if (!file.matches()) {
@@ -137,6 +139,15 @@ record Envelope(JsonNode tree) {
           throw FurrowException.badInput(
               "`source.connector` is none of postgresql, mysql, mariadb, sqlserver and oracle, so the order of its changes is unknown");
     };
+  }
+
+  /**
+   * PostgreSQL logs an insertion before it waits for a rival's commit, so only the commits are in
+   * order. The first transaction after a snapshot has none before it.
+   */
+  private long previousCommit() {
+    Matcher sequence = SEQUENCE.matcher(text("sequence"));
+    return sequence.matches() ? Long.parseUnsignedLong(sequence.group(1)) : 0;
   }
 
   private BigInteger sqlServerLsn(String name) {

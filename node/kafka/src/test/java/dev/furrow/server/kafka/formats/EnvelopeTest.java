@@ -130,8 +130,8 @@ class EnvelopeTest {
                   ChangeStamp.OUT_OF_TURN,
                   SENT * 1_000,
                   (SENT - 5) * 1_000,
-                  77,
                   0,
+                  77,
                   0));
     }
   }
