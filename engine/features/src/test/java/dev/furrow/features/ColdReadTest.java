@@ -123,6 +123,29 @@ class ColdReadTest {
     assertThat(model.isLikelyToNeedNoRuns()).isFalse();
   }
 
+  @Test
+  void aBusyBorrowersLateEventsTakeNoReadOnceTheyAreSaved() {
+    assumeTrue(DirectReads.ARE_SUPPORTED);
+    reads = Objects.requireNonNull(DirectReads.open());
+    shard = new Shard(folder, START - 8 * DAY, 2L << 30);
+    define(List.of("1h", "24h", "3d", "7d"));
+    playHistory(8);
+    Plan model = shard.plan("activity0@v1:f0", "activity0@v1:f3");
+    // The first 1,024 are sealed by the restart, and the others stay in the list.
+    for (int events : new int[] {1_000, 150}) {
+      shard.advanceTo(shard.now() + HOUR);
+      write(shard.now() - HOUR, shard.now(), 1, events);
+      shard.store.save().join();
+    }
+    Loads loads = shard.catalog()::loadStates;
+    shard.reopen(this::leaveThePageCache);
+    ExtentCache cache = new ExtentCache(1 << 20);
+    new CacheFiller(cache.small())
+        .holdIndexes(List.of(shard.store), model.tableIds().toArray(), loads, shard.now());
+
+    assertThat(read(model, 0, cache).reads()).isLessThanOrEqualTo(1);
+  }
+
   private void define(List<String> windows) {
     shard.define(
         """
@@ -182,12 +205,18 @@ class ColdReadTest {
   /** Streams and flushes a period's events, of which 3% are up to three days late. */
   private void stream(long from, long to, int borrowers) {
     shard.advanceTo(Math.max(shard.now(), to));
+    write(from, to, borrowers, Math.ceilDiv((to - from) * PER_DAY, DAY));
+    shard.flush();
+    shard.awaitIdle();
+  }
+
+  private void write(long from, long to, int borrowers, long eventsEach) {
     List<Field> fields = shard.catalog().table("events").schema().fields();
     RowBatch.Builder batch = new RowBatch.Builder(fields.stream().map(Field::type).toList());
     Row row = new Row(fields.size());
     SplittableRandom random = new SplittableRandom(from / MINUTE);
     for (int borrower = 0; borrower < borrowers; borrower++) {
-      for (long i = Math.ceilDiv((to - from) * PER_DAY, DAY); i > 0; i--) {
+      for (long i = eventsEach; i > 0; i--) {
         long delay = random.nextInt(100) < 3 ? random.nextLong(3 * DAY) : 0;
         row.clear().entity(EntityKey.of(borrower)).time(random.nextLong(from, to) - delay);
         row.id(new UUID(random.nextLong(), random.nextLong()).toString());
@@ -199,8 +228,6 @@ class ColdReadTest {
       }
     }
     shard.write("events", LoadState.STREAMED, batch.build());
-    shard.flush();
-    shard.awaitIdle();
   }
 
   /** Pages that were mapped may linger, so each file is replaced by a copy. */

@@ -287,7 +287,7 @@ final class Shard implements AutoCloseable {
     reopen(() -> {});
   }
 
-  private void reopen(Runnable whileDown) {
+  void reopen(Runnable whileDown) {
     store.close();
     whileDown.run();
     open();

@@ -5,6 +5,7 @@ import static dev.furrow.store.block.RowLayout.NUMBER_BITS;
 
 import dev.furrow.store.Block;
 import dev.furrow.store.NarrowColumns;
+import dev.furrow.store.block.Predecessors.Verdict;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -257,8 +258,9 @@ public final class PackedRows extends Columns {
     return layouts[entries[row] & LAST_NUMBER];
   }
 
-  public int mark(int row) {
-    return RowLayout.markOf(array(), entries[row] >>> NUMBER_BITS);
+  /** How a row of a tail relates to the parts before it, as far as a save has found out. */
+  public Verdict verdict(int row) {
+    return Verdict.ofMark(RowLayout.markOf(array(), entries[row] >>> NUMBER_BITS));
   }
 
   /** What its rows take, at most. */

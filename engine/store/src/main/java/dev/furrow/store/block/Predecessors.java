@@ -20,7 +20,20 @@ public final class Predecessors {
     SAME,
 
     /** Or not known. */
-    DIFFERENT
+    DIFFERENT;
+
+    /** How a row of a tail keeps it, once it has been compared with the parts before the tail. */
+    public int mark() {
+      return switch (this) {
+        case FIRST -> 1;
+        case SAME -> 2;
+        case DIFFERENT -> 0;
+      };
+    }
+
+    static Verdict ofMark(int mark) {
+      return mark == FIRST.mark() ? FIRST : mark == SAME.mark() ? SAME : DIFFERENT;
+    }
   }
 
   /**

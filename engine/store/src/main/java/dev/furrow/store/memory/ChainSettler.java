@@ -80,7 +80,7 @@ final class ChainSettler {
   private void readMarks(Rows batch, PackedRows newest) {
     marked.clear();
     for (int i = 0; i < newest.size(); i++) {
-      Verdict verdict = Tail.verdictOf(newest.mark(i));
+      Verdict verdict = newest.verdict(i);
       if (verdict != Verdict.DIFFERENT) {
         int first = batch.countBefore(newest, i, /* orSame= */ false);
         if (verdict == Verdict.FIRST

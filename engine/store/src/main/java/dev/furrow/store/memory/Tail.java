@@ -1,5 +1,8 @@
 package dev.furrow.store.memory;
 
+import static dev.furrow.store.block.Predecessors.Verdict.FIRST;
+import static dev.furrow.store.block.Predecessors.Verdict.SAME;
+
 import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.Columns;
@@ -13,29 +16,11 @@ import dev.furrow.store.block.Predecessors.Verdict;
  * spilled, and may then get a mark, which never changes. A row without one is always safe.
  */
 final class Tail {
-  /** The mark of a row whose identity no earlier part has. */
-  private static final int FIRST = 1;
-
-  /** That of a row with the same values as its last version in those parts. */
-  private static final int SAME = 2;
-
   /** No earlier part has a streamed row after this time. */
   final long horizon;
 
   Tail(long horizon) {
     this.horizon = horizon;
-  }
-
-  static int markOf(Verdict verdict) {
-    return switch (verdict) {
-      case FIRST -> FIRST;
-      case SAME -> SAME;
-      case DIFFERENT -> 0;
-    };
-  }
-
-  static Verdict verdictOf(int mark) {
-    return mark == FIRST ? Verdict.FIRST : mark == SAME ? Verdict.SAME : Verdict.DIFFERENT;
   }
 
   /** Offers all of an entity's sorted rows: mostly one block, and never an identity in two. */
@@ -44,7 +29,7 @@ final class Tail {
     int late = 0;
     boolean areAllFirst = true;
     for (; late < count && rows.cell(Columns.TIME, late) <= horizon; late++) {
-      areAllFirst &= rows.mark(late) == FIRST;
+      areAllFirst &= rows.verdict(late) == FIRST;
     }
     if (areAllFirst) {
       owner.offer(rows, BlockHeader.SETTLED, blocks);
@@ -59,7 +44,7 @@ final class Tail {
       while (to < late && rows.sameIdentity(from, to)) {
         to++;
       }
-      int mark = rows.mark(from);
+      Verdict mark = rows.verdict(from);
       (mark == FIRST ? rows : mark == SAME && to - from == 1 ? echoes : doubtful).take(from, to);
     }
     rows.take(late, count);

@@ -112,7 +112,7 @@ public final class UnsavedRows {
       predecessors.ask(0);
       predecessors.begin();
       predecessors.lookUp(entities.keyOf(lateEntities.getInt(i)), earlier);
-      int mark = Tail.markOf(predecessors.of(0));
+      int mark = predecessors.of(0).mark();
       NativeMemory.setBits(chunks.lastRowOf(lateHeads.getLong(i)), mark);
       NativeMemory.setBits(lateCopies.getLong(i), mark);
     }

@@ -8,6 +8,8 @@ import dev.furrow.store.TimeSet;
 import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
+import dev.furrow.store.block.PackedRows;
+import dev.furrow.store.block.Predecessors.Verdict;
 import dev.furrow.store.table.Visibility;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +112,14 @@ public final class BlockSlice implements Slice {
   /** Whether it is known to share no identity with a streamed row accepted by some time. */
   public boolean isSettledAfter(long time) {
     return load == null && block.isSettled() && block.earliestAccepted() > time;
+  }
+
+  /** The same for one row. A busy entity's newest rows are in no settled block, but have marks. */
+  public boolean isSettledAfter(long time, int row) {
+    return load == null
+        && block.earliestAccepted() > time
+        && block.columns() instanceof PackedRows rows
+        && rows.verdict(row) == Verdict.FIRST;
   }
 
   private void dropTakenBack() {

@@ -155,7 +155,9 @@ public final class SummaryFinder implements SummaryRecord {
       }
       int end = Math.min(slice.to(), block.firstRowFrom(horizon));
       for (int row = Math.max(slice.from(), block.firstRowFrom(from)); row < end; row++) {
-        if (!slice.isLive(row) || changed.contains(block.time(row))) {
+        if (!slice.isLive(row)
+            || changed.contains(block.time(row))
+            || (!isPatched && slice.isSettledAfter(then.acceptedBy(), row))) {
           continue;
         }
         boolean isTooMany = ++lookUps > MAX_LOOK_UPS;
