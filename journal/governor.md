@@ -13,7 +13,7 @@ on a machine whose other cores were overloaded by other work. Its stalls of 30 t
 | `Governor` | The loops' share of time, from the streams' backlog, and the background's allowances | `WritesFirst`, `CpuWait` |
 | `Door`, `FairQueue`, `Overload` | What a loop does next, and what it refuses | A rule for each team's line |
 | `DoorWindow` | How many requests are under way, from the queue times in replies | Nothing bounded them |
-| `Background`, `Allowance`, `Leftovers` | When upkeep and bulk work may go on | `YieldingPool`, `Starvation`, the `relief` threads, `Cores` |
+| `Background`, `Allowance`, `Leftovers` | When upkeep and bulk work may go on | `YieldingPool`, `Starvation`, the `relief` threads |
 | `HedgeBudget`, the clients' `Throttle` | Every retry and race | Unlimited retries after a 429 |
 
 All but `Background` are pure, and `GovernorTest` runs them in a simulated cluster with 60 teams.
@@ -56,13 +56,14 @@ in any standing queue starved some callers that wait for their answers, so it ne
 ## Background work
 
 Nice values have three faults. They govern no disk. They hold for each thread, so many threads add up. And they can't be taken back, so starved upkeep needed `relief` threads.
-We took the idea of elastic work from CockroachDB: threads pay for slices of 0.5 ms out of an allowance that follows the requests' delay. An allowance limits any number of threads, and needs no knowledge of which are asleep, as `Cores` did.
+We took the idea of elastic work from CockroachDB: threads pay for slices of 0.5 ms out of an allowance that follows the requests' delay. An allowance limits any number of threads.
 
 - Growing the allowance until requests were late gave a simulated p99 of 45 ms, in a model whose worker was too greedy. With equal turns, and a loop that is 85% busy counting as late, it is 2 ms at a fifth of the capacity and 8 at three fifths.
 - An allowance starts at its floor and never exceeds twice what is used. Otherwise each job's first 200 ms would be unpaced. For bulk work's CPU that was wrong: a lone score that folds for 20 ms would have taken 160 on an idle node. Its nice value covers the start, so it is limited only once it has hindered requests.
 - At first everything on a bulk thread paid. That would have held a model in its own process, or scores from disk, to a sixteenth of the cores. Work that a door let in now pays only once it has folded for long.
 - A slice ends with a yield, and Linux charges a whole turn for that. Beside two busy threads, one that yielded every 0.5 ms got 8% of the core, where its share was 33%. So work that is due never yields, and other work runs for a quarter of the time that it gave away before it yields again. The same trial then gave it 20%.
 - We kept nice 10 for bulk threads, and so the `excess` pool. Parsers and the JSON writer never call `pace`, and at full priority six such threads would crowd a loop out.
+- We deleted `Cores`, and put it back when `WorkersTest` failed. One team's reads that a door let in pay nothing, so only `Cores` keeps them from [holding up heartbeats](bugs/381-flood-holds-up-heartbeats.md).
 - We did not merge the small pools into one. Their threads end when idle, and their names are how a node's CPU is accounted for.
 
 ## Nodes that stopped taking connections

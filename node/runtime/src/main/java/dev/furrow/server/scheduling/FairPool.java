@@ -48,9 +48,12 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
   private record Arrival(Ticket ticket, Runnable task, long nanos) {}
 
   /** A team's tasks. Threads that hand some in at the same moment may each pass a limit by one. */
-  private record Load(AtomicInteger waiting, AtomicInteger unfinished) {
+  private record Load(AtomicInteger waiting, AtomicInteger unfinished, Cores cores) {
     Load() {
-      this(new AtomicInteger(), new AtomicInteger());
+      this(
+          new AtomicInteger(),
+          new AtomicInteger(),
+          new Cores(Runtime.getRuntime().availableProcessors()));
     }
   }
 
@@ -81,7 +84,10 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
         size, new FairQueue(size - size / 4, Overload.onlyLasting()), longestLine, factory, null);
   }
 
-  /** The same, but whatever a team has beyond {@code share} tasks at once goes to {@code rest}. */
+  /**
+   * The same, but whatever a team has beyond {@code share} tasks at once goes to {@code rest}. In
+   * both together, it computes on no more threads than there are cores.
+   */
   public static FairPool prompt(int size, int share, ThreadFactory factory, FairPool rest) {
     return new FairPool(
         size,
@@ -148,12 +154,12 @@ public final class FairPool implements Executor, ArchiveWaits, AutoCloseable {
       throw new RejectedExecutionException();
     }
     Load load = loadOf(ticket);
-    if (overflow == null
-        || ticket.team().equals(Ticket.CLUSTER.team())
-        || load.unfinished().get() < overflow.share()) {
+    if (overflow == null || ticket.team().equals(Ticket.CLUSTER.team())) {
       enqueue(ticket, load, task);
+    } else if (load.unfinished().get() < overflow.share()) {
+      enqueue(ticket, load, () -> load.cores().run(task));
     } else {
-      overflow.pool().execute(ticket, task);
+      overflow.pool().execute(ticket, () -> load.cores().run(task));
     }
   }
 
