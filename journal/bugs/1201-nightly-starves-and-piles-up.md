@@ -47,3 +47,12 @@ Not tried: a retry that takes up its first attempt's run, and seed 51 on idle co
 **Tests.** `LongJobTest`, of which two failed without the fix, and one in `test_retries.py`, which did too. The wait between nodes has none.
 
 **Cost.** A job that hangs on a live node holds its caller for 12 hours, as does a frozen node if a Python client knows no other. The fault test checks its limits between calls, so they no longer end one slow call.
+
+## A run started over when its node restarted
+
+A node checked its own copies first, so with three nodes one did all the work, and a restart lost it all.
+
+**Fix.** From level 6 on, a shard's members tell each other when a run has done it. A run is known by its caller's idempotency key, or by when it came due.
+Another attempt, on any node, does only the shards that are left, and joins those under way on its own node. The notes are in memory, so a restart of all members still loses them.
+
+**Test.** `NightlyRetryTest`. It restarts the node between two attempts, not during one.

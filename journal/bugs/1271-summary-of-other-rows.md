@@ -16,3 +16,5 @@
 **Test.** `SharedSummariesTest.refusesABuilderWithOneOtherValueThatItsSampleMisses`.
 
 **Cost.** Each such run is read once more after it is written, and after a restart. The audit shares that digest. Copies whose oldest runs are grouped differently share no summary, nor do nodes of two releases. None of this was timed.
+
+**Later.** It cost 38 µs a request, so copies now [compare their files](../upkeep-once.md), and read only the runs that differ.

@@ -13,11 +13,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Long reads and writes of whole pages, past the page cache. Each opens its file, which costs
- * little beside it and leaves nothing to close. They return the bytes moved, or 0 if anything is
- * amiss: the caller then goes through the page cache, and hears of any real fault there.
+ * Long reads and writes of whole pages, past the page cache. A read opens its file, which leaves
+ * nothing to close. They return the bytes moved, or 0 if anything is amiss: the caller then goes
+ * through the page cache, and hears of any real fault there.
  */
 public final class DirectFiles {
   /**
@@ -65,11 +66,20 @@ public final class DirectFiles {
     }
   }
 
-  static int write(Path path, long offset, byte[] source, int length) {
-    ByteBuffer pages = borrow(length);
-    try (FileChannel file = open(path, StandardOpenOption.WRITE)) {
-      return file.write(pages.put(0, source, 0, pages.limit()), offset);
+  /** Null if its file system has no direct writes. */
+  static @Nullable FileChannel openToWrite(Path path) {
+    try {
+      return open(path, StandardOpenOption.WRITE);
     } catch (IOException | UnsupportedOperationException _) {
+      return null;
+    }
+  }
+
+  static int write(FileChannel file, long offset, byte[] source, int length) {
+    ByteBuffer pages = borrow(length);
+    try {
+      return file.write(pages.put(0, source, 0, pages.limit()), offset);
+    } catch (IOException _) {
       return 0;
     } finally {
       BUFFERS.add(pages);

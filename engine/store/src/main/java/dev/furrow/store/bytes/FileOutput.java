@@ -39,6 +39,8 @@ public final class FileOutput implements AutoCloseable {
   /** Whether it writes past the page cache, where it would only push out what is wanted. */
   private boolean isDirect = DirectFiles.areWanted();
 
+  private @Nullable FileChannel direct;
+
   private long written;
   private long synced;
   private long pacesAt = PACED_BYTES;
@@ -141,7 +143,11 @@ public final class FileOutput implements AutoCloseable {
 
   private void drainPieces() throws IOException {
     while (isDirect && buffer.size() >= DRAIN_BYTES) {
-      int length = DirectFiles.write(path, written, buffer.bytes(), buffer.size() & -DRAIN_BYTES);
+      direct = direct == null ? DirectFiles.openToWrite(path) : direct;
+      int length =
+          direct == null
+              ? 0
+              : DirectFiles.write(direct, written, buffer.bytes(), buffer.size() & -DRAIN_BYTES);
       isDirect = length > 0;
       pass(length);
     }
@@ -192,6 +198,8 @@ public final class FileOutput implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (FileChannel _ = direct) {
+      channel.close();
+    }
   }
 }
