@@ -108,6 +108,7 @@ public final class Placer {
     if (roster.doubtsItsOwnHearing()) {
       return List.of();
     }
+    probation.review();
     // A dead node's copies show for themselves whether it has any catching up to do.
     roster.slowNodes().keySet().stream()
         .filter(roster::isLive)
@@ -239,7 +240,7 @@ public final class Placer {
       }
       List<String> members = placement.members();
       if (primaries.isGone(epoch)) {
-        probation.noteFailed(epoch.processId());
+        probation.noteFailed(epoch);
         return newEpoch(placement, primaries.best(placement.shard(), members), members);
       }
       String abler =
@@ -247,7 +248,7 @@ public final class Placer {
       if (abler == null) {
         return null;
       }
-      probation.noteFailed(epoch.processId());
+      probation.noteFailed(epoch);
       if (watch.patience.compareTo(MAX_PATIENCE) < 0) {
         watch.patience = watch.patience.multipliedBy(2);
       }

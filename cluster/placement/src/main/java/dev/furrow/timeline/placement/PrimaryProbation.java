@@ -1,5 +1,6 @@
 package dev.furrow.timeline.placement;
 
+import dev.furrow.catalog.shards.Epoch;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,25 +10,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says when a process that failed as a primary may have one back. One whose link is slow keeps up
- * for as long as it leads nothing, so it must first pass a test of its link. If it fails that, or
- * soon fails as a primary again, it rests for ever longer.
+ * for as long as it leads nothing, so it must first pass a test of its link. While it fails that,
+ * or if it soon fails as a primary again, it is found {@linkplain SlowNodes slow}, and rests as any
+ * slow node does.
  */
 final class PrimaryProbation {
   private static final Duration SOON = Duration.ofSeconds(30);
-  private static final Duration FIRST_REST = Duration.ofSeconds(15);
-  private static final Duration LONGEST_REST = Duration.ofMinutes(16);
+  private static final Duration BETWEEN_TESTS = Duration.ofSeconds(15);
 
   private static final class Suspect {
+    final long process;
     boolean isProven;
     @Nullable CompletableFuture<?> test;
+    @Nullable Duration testFailedAt;
     @Nullable Duration triedAt;
-    Duration rest = Duration.ZERO;
-    Duration restsUntil = Duration.ZERO;
+
+    Suspect(long process) {
+      this.process = process;
+    }
   }
 
   private final Roster roster;
   private final Function<String, CompletableFuture<?>> linkTest;
-  private final Map<Long, Suspect> byProcess = new HashMap<>();
+  private final Map<String, Suspect> suspects = new HashMap<>();
   private CompletableFuture<?> lastTest = CompletableFuture.completedFuture(null);
 
   PrimaryProbation(Roster roster, Function<String, CompletableFuture<?>> linkTest) {
@@ -35,45 +40,63 @@ final class PrimaryProbation {
     this.linkTest = linkTest;
   }
 
-  void noteFailed(long process) {
-    Suspect suspect = byProcess.computeIfAbsent(process, _ -> new Suspect());
+  void noteFailed(Epoch epoch) {
+    String node = epoch.primary();
+    if (roster.processId(node) != 0 && roster.processId(node) != epoch.processId()) {
+      return; // It has restarted.
+    }
+    Suspect suspect = suspects.computeIfAbsent(node, _ -> new Suspect(epoch.processId()));
     if (suspect.triedAt != null && isWithin(SOON, suspect.triedAt)) {
-      rest(suspect);
+      roster.blameLink(node);
     }
     suspect.isProven = false;
     suspect.triedAt = null;
   }
 
   void noteTried(String node) {
-    if (byProcess.get(roster.processId(node)) instanceof Suspect suspect) {
+    if (suspects.get(node) instanceof Suspect suspect) {
       suspect.triedAt = roster.now();
     }
   }
 
   /** Ask only of a node that is due a primary: it may start a test, one at a time. */
   boolean isOver(String node) {
-    Suspect suspect = byProcess.get(roster.processId(node));
+    Suspect suspect = suspects.get(node);
     if (suspect == null || suspect.isProven) {
       return true;
     }
-    CompletableFuture<?> test = suspect.test;
-    if (test == null && lastTest.isDone() && roster.now().compareTo(suspect.restsUntil) >= 0) {
-      suspect.test = lastTest = linkTest.apply(node);
-    } else if (test != null && test.isDone()) {
-      suspect.test = null;
-      suspect.isProven = !test.isCompletedExceptionally();
-      if (!suspect.isProven) {
-        rest(suspect);
-      }
-    }
-    return suspect.isProven;
+    testIfDue(node, suspect);
+    return false;
   }
 
-  private void rest(Suspect suspect) {
-    boolean isAgain = suspect.rest.isPositive() && isWithin(LONGEST_REST, suspect.restsUntil);
-    Duration rest = isAgain ? suspect.rest.multipliedBy(2) : FIRST_REST;
-    suspect.rest = rest.compareTo(LONGEST_REST) < 0 ? rest : LONGEST_REST;
-    suspect.restsUntil = roster.now().plus(suspect.rest);
+  /** Call it before each round. It takes in the tests that have ended, and repeats those that failed. */
+  void review() {
+    suspects
+        .entrySet()
+        .removeIf(
+            one ->
+                roster.isLive(one.getKey())
+                    && roster.processId(one.getKey()) != one.getValue().process);
+    suspects.forEach(
+        (node, suspect) -> {
+          if (suspect.test instanceof CompletableFuture<?> test && test.isDone()) {
+            suspect.test = null;
+            suspect.isProven = !test.isCompletedExceptionally();
+            suspect.testFailedAt = suspect.isProven ? null : roster.now();
+          }
+          if (suspect.testFailedAt != null && roster.isLive(node)) {
+            roster.blameLink(node);
+            testIfDue(node, suspect);
+          }
+        });
+  }
+
+  private void testIfDue(String node, Suspect suspect) {
+    if (suspect.test == null
+        && lastTest.isDone()
+        && (suspect.testFailedAt == null || !isWithin(BETWEEN_TESTS, suspect.testFailedAt))) {
+      suspect.test = lastTest = linkTest.apply(node);
+    }
   }
 
   private boolean isWithin(Duration span, Duration since) {

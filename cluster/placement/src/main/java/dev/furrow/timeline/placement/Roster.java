@@ -39,6 +39,8 @@ public final class Roster {
   /** So many may be lost at once by chance, however small the cluster. */
   private static final int FEW = 2;
 
+  private static final Duration BLAMED_FOR = Duration.ofSeconds(1);
+
   private static final Duration LONGEST_DOUBT = Duration.ofSeconds(10);
 
   private static final class Entry {
@@ -49,6 +51,7 @@ public final class Roster {
     Duration upSince = Duration.ZERO;
     Duration soundAt = Duration.ZERO;
     Duration inherited = Duration.ZERO;
+    Duration blamedUntil = Duration.ZERO;
     boolean hasFollowed;
     boolean hungUp;
     Map<Symptom, Wait> waits = Map.of();
@@ -123,6 +126,7 @@ public final class Roster {
     }
     if (entry.processId != 0 && entry.processId != processId) {
       slow.forget(node);
+      entry.blamedUntil = Duration.ZERO;
     }
     entry.hungUp = false;
     entry.processId = processId;
@@ -136,6 +140,11 @@ public final class Roster {
   /** Takes in the waits that a heartbeat tells of. */
   public void heard(String node, Map<Symptom, Wait> waits) {
     entries.computeIfAbsent(node, _ -> new Entry()).waits = waits;
+  }
+
+  /** Has a node's link count as slow for a moment, which is enough for a verdict. */
+  void blameLink(String node) {
+    entries.computeIfAbsent(node, _ -> new Entry()).blamedUntil = now.plus(BLAMED_FOR);
   }
 
   /** Compares the cluster's nodes with each other. Call this several times a second. */
@@ -158,7 +167,11 @@ public final class Roster {
     Entry entry = entry(node);
     Map<Symptom, Wait> waits = new EnumMap<>(Symptom.class);
     if (entry.processId != 0) {
+      waits.put(Symptom.LINK, Wait.of(Duration.ZERO));
       waits.putAll(entry.waits);
+      if (now.compareTo(entry.blamedUntil) < 0) {
+        waits.put(Symptom.LINK, Wait.of(BLAMED_FOR));
+      }
       waits.put(Symptom.SILENCE, Wait.of(silence(node)));
     }
     return waits;

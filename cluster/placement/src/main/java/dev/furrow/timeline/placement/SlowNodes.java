@@ -36,7 +36,7 @@ final class SlowNodes {
 
   private static final Duration UNKNOWN = Duration.ofDays(1);
   private static final Duration FIRST_REST = Duration.ofSeconds(2);
-  private static final Duration LONGEST_REST = Duration.ofSeconds(128);
+  private static final Duration LONGEST_REST = Duration.ofSeconds(512);
   private static final int GROWTH = 4;
 
   /** Long enough for a node to have got all of its work back. */

@@ -23,7 +23,9 @@ public enum Symptom {
   /** A second while a node that is slow already fails its trials of CPU, and otherwise none. */
   CORES(500, "it gets only a part of its cores"),
   /** A second until a new process has warmed up. That makes none slow, but it is asked last. */
-  COLD(Integer.MAX_VALUE, "it is warming up");
+  COLD(Integer.MAX_VALUE, "it is warming up"),
+  /** A second if it has just failed a trial of its link, or as a primary, and otherwise none. */
+  LINK(500, "its writes do not get through in time");
 
   private final int floorMillis;
   private final String description;

@@ -215,6 +215,7 @@ class PlacerTest {
       cluster.pause("n1", ofSeconds(2));
       cluster.run(ofSeconds(100));
       assertThat(cluster.led("n1")).isZero();
+      assertThat(cluster.roster().isSlow("n1")).isTrue();
 
       cure.run();
       cluster.run(ofSeconds(60));

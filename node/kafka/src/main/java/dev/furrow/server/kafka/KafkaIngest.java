@@ -75,7 +75,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
   private final OldRejects oldRejects;
   private final RejectRoutes rejectRoutes;
   private final Map<Integer, TopicReader> readers = new ConcurrentHashMap<>();
-  private final Map<Integer, Reach> reaches = new HashMap<>();
+  private final Map<Integer, Reach> reaches = new ConcurrentHashMap<>();
   private final ScheduledExecutorService supervisor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("kafka-supervisor").daemon().factory());
@@ -109,7 +109,8 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
     transport.on(MessageType.RELAY_HEARTBEAT, (_, body) -> relayHere(Json.read(body, Relay.class)));
     transport.on(
         MessageType.STREAM_REPORT, (_, body) -> reportHere(Json.read(body, Integer.class)));
-    timeline.watch(Symptom.STREAMS, this::longestDelay);
+    timeline.watch(Symptom.STREAMS, () -> longest(readers.values().stream().map(TopicReader::delay)));
+    timeline.watch(Symptom.LINK, () -> longest(reaches.values().stream().map(Reach::linkWait)));
     supervisor.scheduleWithFixedDelay(this::supervise, 0, CHECK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -229,11 +230,8 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
         Json.bytes(reader == null ? StreamReport.CLEAR : reader.report()));
   }
 
-  private @Nullable Duration longestDelay() {
-    return readers.values().stream()
-        .map(TopicReader::delay)
-        .max(Comparator.naturalOrder())
-        .orElse(null);
+  private static @Nullable Duration longest(Stream<Duration> waits) {
+    return waits.max(Comparator.naturalOrder()).orElse(null);
   }
 
   private void supervise() {

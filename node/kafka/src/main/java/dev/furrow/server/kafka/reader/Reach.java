@@ -33,21 +33,15 @@ public final class Reach {
 
   private static final long REPEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /**
-   * A node whose writes were slow rests, longer each time, before a {@link TakeoverTrial} tries its
-   * link.
-   */
-  private static final long FIRST_REST_NANOS = Duration.ofSeconds(30).toNanos();
-
-  private static final long LONGEST_REST_NANOS = Duration.ofMinutes(16).toNanos();
+  /** How long a failed trial shows in the node's waits, which is enough for a verdict. */
+  private static final Duration FAILURE_SHOWS = Duration.ofSeconds(2);
 
   private final LocalNode localNode;
   private final Timeline timeline;
   private final int tableId;
   private long patientSince = System.nanoTime();
   private long reportedAt = patientSince - REPEAT_NANOS;
-  private long restsUntil = patientSince;
-  private long restNanos;
+  private volatile long trialFailedAt = patientSince - FAILURE_SHOWS.toNanos();
   private boolean mustProveLink;
 
   public Reach(LocalNode localNode, Timeline timeline, int tableId) {
@@ -65,8 +59,9 @@ public final class Reach {
             + Math.clamp(readers - 3, 0, MOST_READERS_COUNTED) * START_NANOS_PER_READER;
   }
 
-  boolean isResting() {
-    return restsUntil - System.nanoTime() > 0;
+  /** The gauge of {@link dev.furrow.timeline.placement.Symptom#LINK}. Any thread may read it. */
+  public Duration linkWait() {
+    return System.nanoTime() - trialFailedAt < FAILURE_SHOWS.toNanos() ? FAILURE_SHOWS : Duration.ZERO;
   }
 
   /**
@@ -80,8 +75,12 @@ public final class Reach {
     mustProveLink = false;
   }
 
-  void noteStillSlow() {
-    rest(System.nanoTime());
+  /** The leader then finds the node slow, and says when it is tried again. */
+  void noteTrialFailed() {
+    trialFailedAt = System.nanoTime();
+    LOG.warn(
+        "{}: this node's writes are slow, so it takes no partitions for now",
+        timeline.catalog().table(tableId).name());
     report(false);
   }
 
@@ -103,28 +102,12 @@ public final class Reach {
         topic.owners().values().stream().filter(owner -> !owner.equals(self)).toList();
     if (!others.isEmpty() && topic.cutOffAt().keySet().containsAll(others)) {
       // The other readers fare no better, so the fault is not this node's.
-      restsUntil = now;
       mustProveLink = false;
-    } else if (isOverdue
-        && reachesBrokers
-        && !isResting()
-        && CatalogFreshness.isCurrent(timeline)) {
-      rest(now);
     }
-    if ((isOverdue || (reaches && !isResting() && topic.cutOffAt().containsKey(self)))
+    if ((isOverdue || (reaches && topic.cutOffAt().containsKey(self)))
         && now - reportedAt >= REPEAT_NANOS) {
       report(reaches);
     }
-  }
-
-  private void rest(long now) {
-    boolean isAgain = now - restsUntil < LONGEST_REST_NANOS;
-    restNanos = Math.clamp(isAgain ? 2 * restNanos : 0, FIRST_REST_NANOS, LONGEST_REST_NANOS);
-    restsUntil = now + restNanos;
-    LOG.warn(
-        "{}: this node's writes are slow, so it takes no partitions for {}",
-        timeline.catalog().table(tableId).name(),
-        Durations.format(Duration.ofNanos(restNanos)));
   }
 
   private void report(boolean reaches) {

@@ -81,22 +81,16 @@ public final class TakeoverTrial implements Destination {
   /** Ask after every round. */
   boolean isPassed(boolean reachesShards) {
     long oldestAllowed = timeline.now() - MOST_LAG;
-    if (topic.own().stream().anyMatch(partition -> watermarks[partition] < oldestAllowed)
-        || (reach.mustProveLink() && (reach.isResting() || !reachesShards))) {
+    boolean lacksLink = reach.mustProveLink() && !reachesShards;
+    if (lacksLink && isSending) {
+      reach.noteTrialFailed();
+    }
+    if (lacksLink || topic.own().stream().anyMatch(partition -> watermarks[partition] < oldestAllowed)) {
       laggedAt = System.nanoTime();
-      stopSending();
     }
     long steady = System.nanoTime() - laggedAt;
     isSending = reach.mustProveLink() && steady > STEADY_NANOS;
     return steady > STEADY_NANOS + (isSending ? SENDING_NANOS : 0);
-  }
-
-  /** Call this at the end too: a slow link may end the trial before it has been judged. */
-  void stopSending() {
-    if (isSending && reach.mustProveLink()) {
-      reach.noteStillSlow();
-    }
-    isSending = false;
   }
 
   @Override

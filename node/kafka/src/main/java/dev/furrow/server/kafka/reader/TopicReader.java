@@ -250,9 +250,6 @@ public final class TopicReader {
       return session.next();
     } finally {
       floors.remove(session.progress());
-      if (destination instanceof TakeoverTrial trial) {
-        trial.stopSending();
-      }
     }
   }
 
