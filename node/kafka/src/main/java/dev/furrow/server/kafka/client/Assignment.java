@@ -20,7 +20,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one node is to read of one table's topic. Reading starts afresh whenever this changes.
+ * What one node is to read of one table's topic. Reading starts afresh whenever this changes, unless it {@link #onlyAdds} partitions.
  *
  * @param onTrial whether the partitions are still another node's, and this one runs a {@link
  *     TakeoverTrial}
@@ -96,6 +96,20 @@ public record Assignment(
     List<NodeRecord> nodes = timeline.catalog().nodes();
     return timeline.isLeader()
         || (turn > 0 && nodes.get((int) (turn % nodes.size())).name().equals(self.name()));
+  }
+
+  /**
+   * Whether a reader of {@code before} may take further partitions on and read on. Ranges and
+   * mirrors tie a reader's partitions together, so they start afresh.
+   */
+  public boolean onlyAdds(Assignment before) {
+    return !onTrial
+        && !table.everHadRanges()
+        && !table.isMirror()
+        && !before.partitions.isEmpty()
+        && partitions.containsAll(before.partitions)
+        && before.equals(
+            new Assignment(table, kafka, rule, before.partitions, onTrial, isRanged, level));
   }
 
   /** The earliest event time that a record may have, if it was written after this watermark. */

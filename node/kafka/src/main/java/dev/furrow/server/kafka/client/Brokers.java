@@ -66,13 +66,25 @@ public final class Brokers implements AutoCloseable {
     }
     followedCount = count;
     followed.clear();
-    newest.forEach((partition, known) -> followed.compute(partition, (_, _) -> known.leader()));
+    // Those of other nodes' partitions too, which may yet be added.
+    lastView().ifPresent(view -> view.partitions().forEach(this::noteFollowed));
+    newest.forEach(this::noteFollowed);
     List<InetSocketAddress> current =
         views.entrySet().stream()
             .filter(at -> isCurrent(at.getValue()))
             .map(Map.Entry::getKey)
             .toList();
     clients.startFrom(current.isEmpty() ? List.copyOf(views.keySet()) : current);
+  }
+
+  private void noteFollowed(int partition, Partition known) {
+    followed.compute(partition, (_, _) -> known.leader());
+  }
+
+  /** Watches more partitions for the same clients. If their leaders are new, they {@link #haveMoved}. */
+  public void extendTo(List<Integer> partitions) {
+    own = partitions;
+    reviewedAt -= REVIEW_NANOS;
   }
 
   private boolean isCurrent(TopicView view) {

@@ -170,6 +170,20 @@ final class Cursor implements AutoCloseable {
    * Steps back to where the feed is, if need be. The feeds that are further on skip the repeats.
    */
   void add(ShardFeed feed, long now) {
+    stepBackTo(feed, now);
+    feeds.add(feed);
+    byShard[feed.shard()] = feed;
+    lookBehind(feed, now);
+  }
+
+  /** Has one of its feeds take the partitions of another to the same shard too. */
+  void extend(ShardFeed feed, ShardFeed further, long now) {
+    stepBackTo(further, now);
+    feed.adopt(further);
+    lookBehind(further, now);
+  }
+
+  private void stepBackTo(ShardFeed feed, long now) {
     if (feed.isWithinRound() || feeds.stream().anyMatch(ShardFeed::isWithinRound)) {
       throw new IllegalStateException("a feed whose round has not ended would take its rows twice");
     }
@@ -181,8 +195,9 @@ final class Cursor implements AutoCloseable {
           feed.position(partition),
           watermark > now + Times.SECOND ? Long.MAX_VALUE : now - Math.max(0, watermark));
     }
-    feeds.add(feed);
-    byShard[feed.shard()] = feed;
+  }
+
+  private void lookBehind(ShardFeed feed, long now) {
     for (int partition : feed.partitions()) {
       if (feed.takeFoundByTime(partition)) {
         place.lookBehind(partition, feed.nextOffset(partition), now);

@@ -80,6 +80,7 @@ final class Session implements AutoCloseable {
   private volatile boolean closed;
   private final Recipients recipients;
   private final ReaderProgress progress;
+  private final GainedPartitions gained;
   private final @Nullable Scout scout;
   private volatile ShardMap map;
   private List<Integer> fed;
@@ -113,6 +114,7 @@ final class Session implements AutoCloseable {
     this.clients = clients;
 
     this.recipients = recipients;
+    gained = new GainedPartitions(context, NEAR);
     map = timeline.shardMap();
     fed = recipients.shards(context.topic(), map);
     boolean tellsOfStraysOnly = context.assignment().level().isAtLeast(Level.V0_6);
@@ -129,6 +131,11 @@ final class Session implements AutoCloseable {
     return progress;
   }
 
+  /** Says that the topic's own partitions have become more, which it has yet to catch up with. */
+  void noteGain() {
+    caughtUpAt = beganAt;
+  }
+
   /** Those of the session that should take this one's place, if any. */
   @Nullable Recipients next() {
     return next;
@@ -140,6 +147,9 @@ final class Session implements AutoCloseable {
    */
   boolean round() {
     regroup();
+    if (recipients == Recipients.ALL) {
+      gained.bringTo(cursors, fed.size(), timeline.now());
+    }
     if (recipients == Recipients.CLEARING) {
       clearOnceLevel();
     }
@@ -238,6 +248,7 @@ final class Session implements AutoCloseable {
 
   private boolean isSteady() {
     return cursors.size() == 1
+        && !gained.areAwaited()
         && !cursors.getFirst().feeds().isEmpty()
         && cursors.getFirst().hasRoom()
         && !cursors.getFirst().awaitsQuarantine();

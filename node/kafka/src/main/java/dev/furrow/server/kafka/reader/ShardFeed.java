@@ -1,5 +1,7 @@
 package dev.furrow.server.kafka.reader;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.LaneMark;
@@ -98,13 +100,21 @@ final class ShardFeed {
 
   /** Only those of its own partitions, since a reader has a feed for each of a thousand shards. */
   static final class Lanes {
-    private final int[] partitions;
-    private final Lane[] all;
+    private int[] partitions;
+    private Lane[] all;
     private boolean wereCleared;
 
     Lanes(List<Integer> own) {
       partitions = own.stream().mapToInt(Integer::intValue).sorted().toArray();
       all = Arrays.stream(partitions).mapToObj(Lane::new).toArray(Lane[]::new);
+    }
+
+    private void adopt(Lanes others) {
+      all =
+          Stream.concat(Arrays.stream(all), Arrays.stream(others.all))
+              .sorted(Comparator.comparingInt(lane -> lane.partition))
+              .toArray(Lane[]::new);
+      partitions = Arrays.stream(all).mapToInt(lane -> lane.partition).toArray();
     }
 
     private Lane of(int partition) {
@@ -186,7 +196,19 @@ final class ShardFeed {
   }
 
   List<Integer> partitions() {
-    return topic.own();
+    return Arrays.stream(lanes.partitions).boxed().toList();
+  }
+
+  int partitionCount() {
+    return lanes.all.length;
+  }
+
+  /** Takes over the partitions of a feed to the same shard, which has written nothing. */
+  void adopt(ShardFeed unused) {
+    if (unused.shard != shard || unused.partitions().stream().anyMatch(this::takes)) {
+      throw new IllegalStateException("a feed would take a partition twice");
+    }
+    lanes.adopt(unused.lanes);
   }
 
   boolean takes(int partition) {

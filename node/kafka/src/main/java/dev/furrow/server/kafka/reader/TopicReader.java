@@ -1,5 +1,8 @@
 package dev.furrow.server.kafka.reader;
 
+import dev.furrow.server.scheduling.Job;
+import java.util.ArrayList;
+import java.util.List;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.catalog.shards.Partitions;
@@ -225,31 +228,64 @@ public final class TopicReader {
       if (assignment.isRanged() && !assignment.onTrial()) {
         floors.add(session.progress());
       }
-      while (session.rest()
-          && !stopped
-          && assignment.equals(Assignment.of(localNode, timeline, tableId))
-          && advance(watch, session)
-          && session.round()) {
-        reach.note(watch.reachesLeaders(), session.reachesShards());
-        currentAt = assignment.onTrial() ? System.nanoTime() : session.currentAt();
-        if (destination instanceof Storing) {
-          // Ranges are read where they are stored, whatever their load.
-          if (!assignment.isRanged()) {
-            reportLoad(meter, session.isBehindAtReading());
-          }
-          reportMisKeying(assignment.table());
-          if (session.hasCaughtUpAgain()) {
-            guard.clear(assignment.jobs());
-          }
-        } else if (destination instanceof TakeoverTrial trial
-            && trial.isPassed(session.reachesShards())) {
-          submit(new Command.ReportTrialPassed(tableId, self, timeline.processId()));
-          reach.noteTrialPassed();
-        }
-      }
+      readRounds(assignment, session, watch, destination, meter);
       return session.next();
     } finally {
       floors.remove(session.progress());
+    }
+  }
+
+  /** Returns once the session must end. */
+  private void readRounds(
+      Assignment assignment,
+      Session session,
+      TopicWatch watch,
+      Destination destination,
+      LoadMeter meter) {
+    while (session.rest() && !stopped) {
+      Assignment next = Assignment.of(localNode, timeline, tableId);
+      if (!assignment.equals(next)) {
+        // A silent topic's broker holds the fetch under way for longer than a new start takes.
+        if (next != null
+            && next.onlyAdds(assignment)
+            && !session.isAsleep()
+            && guard.whyPaused(next.jobs()) == null) {
+          watch.extendTo(next);
+          session.noteGain();
+          List<Job> gained = new ArrayList<>(next.jobs());
+          gained.removeAll(assignment.jobs());
+          guard.run(gained, () -> readRounds(next, session, watch, destination, meter));
+        }
+        return;
+      }
+      if (!advance(watch, session) || !session.round()) {
+        return;
+      }
+      afterRound(assignment, session, watch, destination, meter);
+    }
+  }
+
+  private void afterRound(
+      Assignment assignment,
+      Session session,
+      TopicWatch watch,
+      Destination destination,
+      LoadMeter meter) {
+    reach.note(watch.reachesLeaders(), session.reachesShards());
+    currentAt = assignment.onTrial() ? System.nanoTime() : session.currentAt();
+    if (destination instanceof Storing) {
+      // Ranges are read where they are stored, whatever their load.
+      if (!assignment.isRanged()) {
+        reportLoad(meter, session.isBehindAtReading());
+      }
+      reportMisKeying(assignment.table());
+      if (session.hasCaughtUpAgain()) {
+        guard.clear(assignment.jobs());
+      }
+    } else if (destination instanceof TakeoverTrial trial
+        && trial.isPassed(session.reachesShards())) {
+      submit(new Command.ReportTrialPassed(tableId, self, timeline.processId()));
+      reach.noteTrialPassed();
     }
   }
 

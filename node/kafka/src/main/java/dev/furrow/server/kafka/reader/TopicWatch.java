@@ -67,12 +67,12 @@ final class TopicWatch implements TopicFacts, AutoCloseable {
   private static final String CONTROLLER = "controller";
   private static final String LEADER = "leader";
 
-  private final Assignment assignment;
+  private volatile Assignment assignment;
   private final Brokers brokers;
   private final Timeline timeline;
   private final ReaderStatus status;
   private final PendingPromises confirmations = new PendingPromises();
-  private final Topic topic;
+  private volatile Topic topic;
   private final Supplier<long[]> promises;
   private final Map<Integer, Probe> probes = new HashMap<>();
 
@@ -152,6 +152,14 @@ final class TopicWatch implements TopicFacts, AutoCloseable {
   @Override
   public Topic topic() {
     return topic;
+  }
+
+  /** Watches an assignment that {@linkplain Assignment#onlyAdds only adds} partitions. */
+  synchronized void extendTo(Assignment larger) {
+    assignment = larger;
+    topic = Topic.of(larger, topic.id(), topic.partitionCount());
+    starts = null;
+    brokers.extendTo(larger.partitions());
   }
 
   boolean reachesLeaders() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.access.Actor;
@@ -138,6 +139,8 @@ final class OneShardNode implements AutoCloseable {
   Uuid topicId = Uuid.ONE_UUID;
   private PendingPromises confirmations = new PendingPromises();
 
+  private final Set<Integer> unowned = new HashSet<>();
+  private Topic described;
   private int marksWritten;
 
   OneShardNode(Path folder, ModelTopic topic, Random random, Level level) {
@@ -301,8 +304,7 @@ final class OneShardNode implements AutoCloseable {
     Cursor reader = take(polls);
     assertThat(reader.pump()).as("broken feeds").isEmpty();
     ShardFeed feed = reader.feeds().getFirst();
-    return IntStream.range(0, topic.partitions())
-        .allMatch(at -> feed.nextOffset(at) == topic.end(at));
+    return feed.partitions().stream().allMatch(at -> feed.nextOffset(at) == topic.end(at));
   }
 
   /** The bad records are filed, but the shard gets nothing. */
@@ -485,6 +487,24 @@ final class OneShardNode implements AutoCloseable {
             status);
     Cursor opened =
         new Cursor(context, topic.consumer(random, 6), new Fetches(() -> 0), ShardMap.of(1));
+    this.described = described;
+    List<Integer> own = described.own().stream().filter(one -> !unowned.contains(one)).toList();
+    opened.add(feedOf(described.withOnly(own)), now());
+    return opened;
+  }
+
+  /** Leaves a partition to another node, from the reader's next start until it {@link #gains} it. */
+  void leave(int partition) {
+    unowned.add(partition);
+  }
+
+  void gains(int partition) {
+    unowned.remove(partition);
+    ShardFeed further = feedOf(described.withOnly(List.of(partition)));
+    cursor.extend(cursor.feeds().getFirst(), further, now());
+  }
+
+  private ShardFeed feedOf(Topic described) {
     ShardFeed.Lanes lanes = new ShardFeed.Lanes(described.own());
     for (int partition : described.own()) {
       if (marks.get(partition) instanceof LaneMark last) {
@@ -497,10 +517,7 @@ final class OneShardNode implements AutoCloseable {
         lanes.set(partition, LaneMark.NO_OFFSET, new Position(0, 0), Times.BEGINNING);
       }
     }
-    opened.add(
-        new ShardFeed(this::write, new ShardFeed.Part(0, described, 1), table().schema(), lanes),
-        now());
-    return opened;
+    return new ShardFeed(this::write, new ShardFeed.Part(0, described, 1), table().schema(), lanes);
   }
 
   private synchronized CompletableFuture<Receipt> write(ShardWrite write) {

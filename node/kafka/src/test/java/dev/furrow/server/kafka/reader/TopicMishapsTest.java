@@ -86,6 +86,31 @@ class TopicMishapsTest {
   }
 
   @Test
+  void aGainedPartitionIsReadFromWhereItsFormerReaderLeftIt() {
+    defineSource("");
+    LongStream.range(0, 20).forEach(borrower -> send(borrower, DAY_AGO, 1));
+    catchUp();
+    LongStream.range(0, 20).forEach(borrower -> node.post(row(borrower, DAY_AGO, 2)));
+    node.leave(1);
+    node.restartReader();
+    LongStream.range(0, 20).forEach(borrower -> send(borrower, DAY_AGO + 1, 10));
+    node.pass(Times.SECOND);
+    catchUp();
+    assertThat(LongStream.range(0, 20).mapToObj(borrower -> amount(borrower, DAY_AGO + 2)))
+        .contains("2", "12");
+    long heldBack = node.watermark();
+
+    node.gains(1);
+    LongStream.range(0, 20).forEach(borrower -> send(borrower, DAY_AGO + 2, 100));
+    catchUp();
+
+    assertThat(LongStream.range(0, 20).mapToObj(borrower -> amount(borrower, node.now())))
+        .containsOnly("112");
+    assertThat(node.watermark()).isGreaterThan(heldBack);
+    assertThat(node.openGaps()).isEmpty();
+  }
+
+  @Test
   void compactionMayLeaveAViewAnOlderRow() {
     defineView("");
     send(1, DAY_AGO, 400);
