@@ -74,17 +74,43 @@ A killed node costs 0.5.0 the same kind of second: its p99 was 208 ms. [Compilin
 
 ## What it does not see
 
-Twelve busy loops beside a node raised its median to 2.4 ms at most, so there was no verdict, and the lag stayed under 0.4 s. A link that carries heartbeats but little data is still left to `Reach` and `PrimaryProbation`, each with a rest of its own.
-A node at 25% looks well once it has lost its work, so it is cleared after about 5 s and tried again, ever more rarely.
+Twelve busy loops beside a node raised its median to 2.4 ms at most, so there was no verdict, and the lag stayed under 0.4 s. A link that carries heartbeats but little data was still left to `Reach` and `PrimaryProbation`, each with a rest of its own.
+A node at 25% looks well once it has lost its work, so it was cleared after about 5 s and tried again. The next section mends both.
 A node that restarted on one core was once found slow for 4 s, soon after its first 10 s.
+
+## A cheaper hand-over
+
+We ran `furrow bench --shape harrow --sick-node cpu-25,cpu-6` on three nodes of two cores, with 300 borrowers and 2,500 requests a second through the Java client. Each fault lasted 15 s, and the victim led the registry at first.
+The machine was shared, and its host withheld up to a core in the first two runs and almost nothing in the third. **So the runs are not a fair comparison of times.** What moved, and when, does not depend on that.
+
+| Build | Calm: p99 of each second, ms | At 25% | At 6% | Missed |
+|---|---|---|---|---|
+| Everything moves at once, with faults of 12 s and a shorter warm-up | 10 to 450 | Up to 1,000 ms | Up to 1,000 ms | Thousands |
+| The same | 6 to 23 | Up to 278 ms, and a lag of 2.3 s. It was cleared after 5 s, and found slow again. | Up to 1,000 ms, and a lag of 3.7 s | 64 |
+| With the first four changes below | 4 to 13 | At most 14 ms, and a lag of 0.6 s. Only the lead moved. | Up to 43 ms, and a lag of 2.2 s. The worst 10 s had a p99 of 21.8 ms. | 0 |
+@SICK@
+
+No answer was wrong, and none of the last two runs' was refused as stale. **The target of 15 ms in every 10 s is met at 25% and missed at 6%,** in one run.
+
+| Change | What we saw |
+|---|---|
+| Requests leave at once, and partitions and primaries only when the streams need it. | At 25% a node without requests keeps up with its streams, so nothing is compiled again on the others. The price is that events may show later, for 30 s at most. |
+| A slow node must show that it has its cores again. | It spins on them for 150 ms a second, and compares the CPU that it got with the time. We first thought of spinning and leaving the judgment to the timer, but under a quota of 25% in 20 ms the timer's median is just the floor of 5 ms. |
+| The Java client shares a slow primary's shards out. | They would all have gone to the next copy in the list. This was not measured apart. |
+| Primaries turn a former reader's writes down. | They decode only the writes of a node that has lost partitions in the last 10 s, so no message changed. This was not measured apart. |
+| A reader gains partitions without starting again. | A trace of a restart on a busy machine had 0.15 s for closing the clients, 0.2 s for a new admin client, 0.1 s for the offsets, and 0.4 to 0.7 s until the new consumer gave records. All its partitions stood still for that. @GAIN@ |
+| A bad link is a symptom like the others. | `Reach` and `PrimaryProbation` have no rests of their own now. We kept both tests of a link, since only the reader's sends its real load. Rests that grow fourfold kept a mended link out for too long, so a failed test is repeated every 15 s, and the node stays slow meanwhile. |
+
+**Lost: compilers that yield.** In the last run one node's compiler threads had nice 10, and another's had slices of 20 ms, which lets a waking thread preempt them. In the seconds when the compiler was busy,
+the loops waited for a core for 32% and 38% of the time that they ran, and for 35% on the third node. In other seconds they waited for 10 to 11% on all three.
+
+**Not built: rehearsing a hand-over.** It would have to pass through the real Ratis, log and Kafka client, after their methods are profiled and before they are compiled. The warm-up has no traffic of that kind.
 
 ## What is left
 
-1. **The hand-over costs 1 to 4 s at 100 to 900 ms on one-core nodes, and some 429s.** Cause seen with -Xlog:deoptimization: a JVM's first failover deoptimizes replication, applying and Kafka's client; compilers take 23-39% of the core. Try: rehearse a hand-over in WarmUp; let compiler threads yield; measure on two-core nodes and older JVMs with `furrow bench --scenario slow-node`, which has not been run on it, and with the governor (these figures are without it).
-2. **At 25% the verdict is worse than 0.5.0 for Java callers** (p99 about 90 ms against 7), because of 1. If 1 can't be cured, take `/ready` and traffic at once, and partitions and primaries only when the stream lags.
-3. **A reader restarts all its partitions when it gains some**, and the slow former owner's late writes break the new feeds (LaneMark.follows fails). Lag peaks at 2 to 3.8 s. Add partitions to a running session; fence the old owner.
-4. **Two guards remain:** `Reach`'s slow-writes rest with TakeoverTrial's link proof, and `PrimaryProbation`. Both are for a link that carries heartbeats but no data. Make the reader's write wait a `Symptom`, keep one link test before giving back, and delete both rests. BrokenLinkTest asserts on Reach's log line.
-5. A frozen or cut-off node is judged at 1.5 s, as before (PlacerTest holds 1.4 s harmless). A cut-off node keeps `/ready` for 5 s, as it can't hear the verdict.
-6. The Python client leaves a slow node only by its own timing (three late scores), for scores only. It does not read the verdict, and was not measured.
-7. A node at 25% looks well once idle, so it relapses (rests of 2, 8, 32, 128 s). The rests restart at an election.
-8. `Scout` needs one copy of the stalled shard up, and is untimed. Unranged topics already left a shard behind.
+1. **At 6% the hand-over still shows,** in seconds with a p99 of 20 to 40 ms. The other nodes' compilers take a third of a core for some seconds, beside half as many requests again.
+2. Plain callers that ask `/ready` once a second can't hold 15 ms in 10 s. That allows 0.3 s of one node's requests to be late, and the verdict alone takes 1.2 s. They were not measured again, nor was the whole `sick-node` scenario.
+3. A reader of ranges or of a mirror still starts afresh when it gains partitions, and any reader does when it loses some. A gained partition's first record waits for a check against the broker, on the reader's own thread.
+4. A frozen or cut-off node is judged at 1.5 s. A cut-off node keeps `/ready` for 5 s, as it can't hear the verdict.
+5. A cluster of two nodes has no verdicts, so a reader with a bad link is tried there without a rest.
+6. `Scout` needs one copy of the stalled shard up, and is untimed.

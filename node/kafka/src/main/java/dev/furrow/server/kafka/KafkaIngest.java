@@ -240,6 +240,9 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
         timeline.catalog().tables().stream()
             .flatMap(table -> Stream.ofNullable(Assignment.of(self, timeline, table.id())))
             .toList();
+    if (timeline.slowNodes().get(self.name()) == Symptom.LINK) {
+      reaches.values().forEach(Reach::doubtLink);
+    }
     sweeper.startDue();
     ReaderRoom.shareAmong(assignments.size());
     for (Assignment assignment : assignments) {

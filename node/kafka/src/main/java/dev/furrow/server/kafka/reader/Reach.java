@@ -42,7 +42,7 @@ public final class Reach {
   private long patientSince = System.nanoTime();
   private long reportedAt = patientSince - REPEAT_NANOS;
   private volatile long trialFailedAt = patientSince - FAILURE_SHOWS.toNanos();
-  private boolean mustProveLink;
+  private volatile boolean mustProveLink;
 
   public Reach(LocalNode localNode, Timeline timeline, int tableId) {
     this.localNode = localNode;
@@ -71,6 +71,11 @@ public final class Reach {
     return mustProveLink;
   }
 
+  /** The leader may find the link slow before the reader does. Any thread may say so. */
+  public void doubtLink() {
+    mustProveLink = true;
+  }
+
   void noteTrialPassed() {
     mustProveLink = false;
   }
@@ -96,7 +101,9 @@ public final class Reach {
     if (topic == null || (!isOverdue && topic.cutOffAt().isEmpty())) {
       return;
     }
-    mustProveLink |= isOverdue;
+    if (isOverdue) {
+      doubtLink();
+    }
     String self = localNode.name();
     List<String> others =
         topic.owners().values().stream().filter(owner -> !owner.equals(self)).toList();

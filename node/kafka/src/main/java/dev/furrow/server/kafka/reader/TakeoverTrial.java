@@ -81,12 +81,12 @@ public final class TakeoverTrial implements Destination {
   /** Ask after every round. */
   boolean isPassed(boolean reachesShards) {
     long oldestAllowed = timeline.now() - MOST_LAG;
-    boolean lacksLink = reach.mustProveLink() && !reachesShards;
-    if (lacksLink && isSending) {
-      reach.noteTrialFailed();
-    }
-    if (lacksLink || topic.own().stream().anyMatch(partition -> watermarks[partition] < oldestAllowed)) {
+    if (topic.own().stream().anyMatch(partition -> watermarks[partition] < oldestAllowed)
+        || (reach.mustProveLink() && !reachesShards)) {
       laggedAt = System.nanoTime();
+      if (isSending && reach.mustProveLink()) {
+        reach.noteTrialFailed();
+      }
     }
     long steady = System.nanoTime() - laggedAt;
     isSending = reach.mustProveLink() && steady > STEADY_NANOS;
