@@ -159,6 +159,7 @@ final class TopicWatch implements TopicFacts, AutoCloseable {
     assignment = larger;
     topic = Topic.of(larger, topic.id(), topic.partitionCount());
     starts = null;
+    probedAt -= IDENTITY_NANOS; // The new ones have no watermark until their ends are known.
     brokers.extendTo(larger.partitions());
   }
 
