@@ -88,7 +88,6 @@ The machine was shared, and its host withheld up to a core in the first two runs
 | Everything moves at once, with faults of 12 s and a shorter warm-up | 10 to 450 | Up to 1,000 ms | Up to 1,000 ms | Thousands |
 | The same | 6 to 23 | Up to 278 ms, and a lag of 2.3 s. It was cleared after 5 s, and found slow again. | Up to 1,000 ms, and a lag of 3.7 s | 64 |
 | With the first four changes below | 4 to 13 | At most 14 ms, and a lag of 0.6 s. Only the lead moved. | Up to 43 ms, and a lag of 2.2 s. The worst 10 s had a p99 of 21.8 ms. | 0 |
-@SICK@
 
 No answer was wrong, and none of the last two runs' was refused as stale. **The target of 15 ms in every 10 s is met at 25% and missed at 6%,** in one run.
 
@@ -98,7 +97,7 @@ No answer was wrong, and none of the last two runs' was refused as stale. **The 
 | A slow node must show that it has its cores again. | It spins on them for 150 ms a second, and compares the CPU that it got with the time. We first thought of spinning and leaving the judgment to the timer, but under a quota of 25% in 20 ms the timer's median is just the floor of 5 ms. |
 | The Java client shares a slow primary's shards out. | They would all have gone to the next copy in the list. This was not measured apart. |
 | Primaries turn a former reader's writes down. | They decode only the writes of a node that has lost partitions in the last 10 s, so no message changed. This was not measured apart. |
-| A reader gains partitions without starting again. | A trace of a restart on a busy machine had 0.15 s for closing the clients, 0.2 s for a new admin client, 0.1 s for the offsets, and 0.4 to 0.7 s until the new consumer gave records. All its partitions stood still for that. @GAIN@ |
+| A reader gains partitions without starting again. | A trace of a restart on a busy machine had 0.15 s for closing the clients, 0.2 s for a new admin client, 0.1 s for the offsets, and 0.4 to 0.7 s until the new consumer gave records. All its partitions stood still for that. Now they read on, but for the check in item 3 below. **The lag did not fall:** after a kill it peaked at 1.9 s, against 1.8 s with a restart, in one run each. Feeds to the dead primary's shards take 0.25 s to break, which a restart skipped. |
 | A bad link is a symptom like the others. | `Reach` and `PrimaryProbation` have no rests of their own now. We kept both tests of a link, since only the reader's sends its real load. Rests that grow fourfold kept a mended link out for too long, so a failed test is repeated every 15 s, and the node stays slow meanwhile. |
 
 **Lost: compilers that yield.** In the last run one node's compiler threads had nice 10, and another's had slices of 20 ms, which lets a waking thread preempt them. In the seconds when the compiler was busy,

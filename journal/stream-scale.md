@@ -29,9 +29,10 @@ Each figure is one run, and a node's mean for a second. A message is one that a 
 | 3 | 5,000 | Any | 3 | 178, 79 | 761, 497 |
 | 24 | 1,500 | Any | 4 | 282, 114 | 957, 547 |
 | 24 | 1,500 | Ranged | 24 | After: 32 | After: 383 |
-@COUNTS@
+| 96 | 137 read, of 400 asked | Any | 2 | After: 24 | After: 161 |
+| 96 | 95 read, of 400 asked | Ranged | 96 | After: 24 | After: 205 |
 
-"Before" has the first three changes already, so it has as few readers. Messages now follow the readers and not the shards, and records follow neither.
+"Before" has the first three changes already, so it has as few readers. The 96 nodes were short of CPU and missed many beats, so their counts are low. "Before" was not run there: by calculation, two readers would send a node 125 calls a second, and log 375 entries in it. Messages now follow the readers and not the shards, and records follow neither.
 **These runs show no saving of CPU from bundles and packing.** A node took 267 and 286 thousandths of a core on three nodes, and 149 and 176 on 24, while the machine's speed varied by more than that.
 It is the [fourth time](fewer-frames.md) that fewer frames were no cheaper at these sizes.
 
@@ -46,9 +47,8 @@ The CPU is a node's mean from the apply until the table's lag is under 2.5 s. It
 | 24 | Any | The same | 10.8 | 3.4 |
 | 96 | Any | The same | 55.7 | 6.3 |
 | 96 | Ranged | The same | **Not in 104,** though it was by the end of the run | 11.3 |
-@STARTS@
 
-The runs on 96 nodes were bound by the machine. A reading node took 0.11 cores even when the topic had settled, which is 10.4 of the 12 cores. They showed two more causes.
+**The target was twice the CPU of 24 nodes. A topic without ranges met it, at 1.9 times, and a ranged one missed it, at 2.8 times or more.** The runs on 96 nodes were bound by the machine. A reading node took 0.11 cores even when the topic had settled, which is 10.4 of the 12 cores. They showed two more causes.
 
 - **Marks were the square that remained.** Every write carried a mark for each of its reader's partitions, so a beat had partitions times shards of them, however few readers there were.
   Two readers of 192 partitions each fell 3.7 s behind, and their marks alone filled their queues. Hence the lazier marks, and a reader for every 40,000 pairs of a partition and a shard.

@@ -69,7 +69,10 @@ final class PrimaryProbation {
     return false;
   }
 
-  /** Call it before each round. It takes in the tests that have ended, and repeats those that failed. */
+  /**
+   * Call it before each round. It takes in the tests that have ended, and repeats those that
+   * failed.
+   */
   void review() {
     suspects
         .entrySet()

@@ -38,7 +38,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,7 +108,8 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
     transport.on(MessageType.RELAY_HEARTBEAT, (_, body) -> relayHere(Json.read(body, Relay.class)));
     transport.on(
         MessageType.STREAM_REPORT, (_, body) -> reportHere(Json.read(body, Integer.class)));
-    timeline.watch(Symptom.STREAMS, () -> longest(readers.values().stream().map(TopicReader::delay)));
+    timeline.watch(
+        Symptom.STREAMS, () -> longest(readers.values().stream().map(TopicReader::delay)));
     timeline.watch(Symptom.LINK, () -> longest(reaches.values().stream().map(Reach::linkWait)));
     supervisor.scheduleWithFixedDelay(this::supervise, 0, CHECK_MILLIS, TimeUnit.MILLISECONDS);
   }

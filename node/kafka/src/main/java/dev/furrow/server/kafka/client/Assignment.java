@@ -20,7 +20,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one node is to read of one table's topic. Reading starts afresh whenever this changes, unless it {@link #onlyAdds} partitions.
+ * What one node is to read of one table's topic. Reading starts afresh whenever this changes,
+ * unless it {@link #onlyAdds} partitions.
  *
  * @param onTrial whether the partitions are still another node's, and this one runs a {@link
  *     TakeoverTrial}

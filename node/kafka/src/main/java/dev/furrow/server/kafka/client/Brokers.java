@@ -81,7 +81,10 @@ public final class Brokers implements AutoCloseable {
     followed.compute(partition, (_, _) -> known.leader());
   }
 
-  /** Watches more partitions for the same clients. If their leaders are new, they {@link #haveMoved}. */
+  /**
+   * Watches more partitions for the same clients. If their leaders are new, they {@link
+   * #haveMoved}.
+   */
   public void extendTo(List<Integer> partitions) {
     own = partitions;
     reviewedAt -= REVIEW_NANOS;

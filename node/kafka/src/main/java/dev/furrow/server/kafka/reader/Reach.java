@@ -2,10 +2,8 @@ package dev.furrow.server.kafka.reader;
 
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.Partitions;
-import dev.furrow.core.Durations;
 import dev.furrow.net.LocalNode;
 import dev.furrow.registry.Command;
-import dev.furrow.server.node.CatalogFreshness;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
@@ -61,7 +59,9 @@ public final class Reach {
 
   /** The gauge of {@link dev.furrow.timeline.placement.Symptom#LINK}. Any thread may read it. */
   public Duration linkWait() {
-    return System.nanoTime() - trialFailedAt < FAILURE_SHOWS.toNanos() ? FAILURE_SHOWS : Duration.ZERO;
+    return System.nanoTime() - trialFailedAt < FAILURE_SHOWS.toNanos()
+        ? FAILURE_SHOWS
+        : Duration.ZERO;
   }
 
   /**

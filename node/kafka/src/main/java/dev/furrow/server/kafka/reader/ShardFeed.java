@@ -1,7 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.LaneMark;
@@ -19,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +25,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import dev.furrow.server.scheduling.Job;
-import java.util.ArrayList;
-import java.util.List;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.catalog.shards.Partitions;
@@ -25,10 +22,13 @@ import dev.furrow.server.kafka.client.Topic;
 import dev.furrow.server.kafka.formats.RecordDecoder;
 import dev.furrow.server.kafka.rejects.Quarantine;
 import dev.furrow.server.scheduling.CrashGuard;
+import dev.furrow.server.scheduling.Job;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;

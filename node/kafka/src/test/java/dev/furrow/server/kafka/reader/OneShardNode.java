@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.access.Actor;
@@ -81,6 +80,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -493,7 +493,9 @@ final class OneShardNode implements AutoCloseable {
     return opened;
   }
 
-  /** Leaves a partition to another node, from the reader's next start until it {@link #gains} it. */
+  /**
+   * Leaves a partition to another node, from the reader's next start until it {@link #gains} it.
+   */
   void leave(int partition) {
     unowned.add(partition);
   }
