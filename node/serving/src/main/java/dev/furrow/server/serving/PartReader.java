@@ -91,7 +91,8 @@ final class PartReader {
   }
 
   /** All that the answer to a live score's lookup depends on, besides its instant. */
-  private record Subject(String digest, Lookup lookup, long allowance, long toleratedLag) {}
+  private record Subject(
+      String digest, Lookup lookup, long allowance, long toleratedLag, boolean isPatient) {}
 
   private static final long SHARED_BYTES_PER_TICK = Runtime.getRuntime().maxMemory() / 512;
 
@@ -183,7 +184,12 @@ final class PartReader {
     }
     return answers.get(
         order.instant(),
-        new Subject(digest, lookup, order.allowance(), order.toleratedLag()),
+        new Subject(
+            digest,
+            lookup,
+            order.allowance(),
+            order.toleratedLag(),
+            HeavyScores.isPatient(ticket, System.nanoTime())),
         ticket.team(),
         find,
         evaluators.threadsForForwarded(ticket));

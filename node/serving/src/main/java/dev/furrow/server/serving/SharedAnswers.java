@@ -2,6 +2,8 @@ package dev.furrow.server.serving;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.TimelineUpdate;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.serving.PartReader.Answer;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Any change of the catalog, such as an erasure, drops them all.
- *   <li>A failure is never shared, since it may come of one caller's deadline.
+ *   <li>Of failures, only a refusal reaches those who waited. Any other may come of one caller's
+ *       deadline.
  *   <li>No team waits for work that stands in another's line.
  *   <li>They say nothing of rights, which are checked when a caller is answered.
  * </ul>
@@ -86,7 +89,14 @@ final class SharedAnswers {
       }
     }
     return earlier != null && (earlier.answer().isDone() || earlier.team().equals(team))
-        ? earlier.answer().exceptionallyComposeAsync(_ -> find.get(), later)
+        ? earlier
+            .answer()
+            .exceptionallyComposeAsync(
+                failure ->
+                    FurrowException.of(failure).code() == ErrorCode.REFUSED
+                        ? Futures.refusal(FurrowException.of(failure))
+                        : find.get(),
+                later)
         : find.get();
   }
 

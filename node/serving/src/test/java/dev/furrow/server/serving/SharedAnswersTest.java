@@ -110,6 +110,18 @@ class SharedAnswersTest {
   }
 
   @Test
+  void thoseWhoWaitedForWorkThatProvedTooHeavyDoNotTryItAgain() {
+    tick(1);
+    var _ = ask(1, "a", "cards");
+    var second = ask(1, "a", "cards");
+
+    work.getFirst().completeExceptionally(HeavyScores.refusal());
+
+    assertThat(second).isCompletedExceptionally();
+    assertThat(work).hasSize(1);
+  }
+
+  @Test
   void memoryIsBoundedForEachTickAndOldTicksAreDropped() {
     tick(1);
     List.of("a", "b", "c").forEach(key -> isShared(1, key));

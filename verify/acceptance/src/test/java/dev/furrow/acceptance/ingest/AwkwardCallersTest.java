@@ -30,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -154,17 +153,25 @@ class AwkwardCallersTest {
         .gather(Gatherers.windowFixed(20_000))
         .forEach(rows -> patiently().untilAsserted(() -> admin.write("sales", Body.json(rows))));
     Map<String, ?> keys = Map.of("entity", 1, "entities", Map.of("merchant", 9));
-    HttpRequest score =
-        HttpRequest.newBuilder(
-                URI.create(CLUSTER.nodes().urls().getFirst() + "/v1/models/both/score"))
-            .header("Authorization", "Bearer " + CLUSTER.nodes().token())
-            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.bytes(keys)))
-            .build();
+    // Each from a team of its own, since one team's would share a single evaluation.
+    List<HttpRequest> scores =
+        IntStream.range(0, 48)
+            .mapToObj(
+                n -> Map.of("name", "crowd" + n, "team", "crowd" + n, "roles", List.of("scorer")))
+            .map(holder -> ask("/v1/tokens", holder).required("token").asString())
+            .map(
+                token ->
+                    HttpRequest.newBuilder(
+                            URI.create(CLUSTER.nodes().urls().getFirst() + "/v1/models/both/score"))
+                        .header("Authorization", "Bearer " + token)
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(Json.bytes(keys)))
+                        .build())
+            .toList();
 
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       var answers =
-          Stream.generate(() -> http.sendAsync(score, HttpResponse.BodyHandlers.ofString()))
-              .limit(48)
+          scores.stream()
+              .map(score -> http.sendAsync(score, HttpResponse.BodyHandlers.ofString()))
               .toList();
       assertThat(answers.stream().map(answer -> answer.join().body()).distinct())
           .as("scores refused as too heavy")
