@@ -23,7 +23,7 @@ Training gathers on the node that takes the call: one call for each part and sha
 ## The instant
 
 The first design took one about two ticks old, so that other copies would seldom wait. But a write waits only for its own shards, so a writer's next score could then miss the merchant's row that
-it had just been told of. The subject's copy now waits up to 50 ms for the newest instant that its node has heard of. The older instant was not built, and what the wait costs under heavy ingest is not measured.
+it had just been told of. The subject's copy now waits up to 50 ms for the newest instant that its node has heard of. Scores [later took the older instant](gathering.md#the-instant), and writers wait for it.
 
 ## Choices of meaning
 
@@ -48,7 +48,7 @@ Three nodes and six Python callers on nine cores, 5,000 keys of each type with 2
 
 `furrow training-set` took 2.8 to 3.5 s for 100,000 labels of one entity and 3.2 to 3.7 s of four; for 100 labels, 1.5 to 1.8 s of either.
 
-Not tried, if remote keys must get cheaper: one message for all of a node's parts, a digest in place of the features' names, and evaluating on a scoring loop with direct reads instead of on a worker.
+[Scores that cross nodes](gathering.md) tells how remote keys were then made cheaper.
 
 ## What went wrong
 

@@ -27,3 +27,5 @@ One small run of 3771d751: 1,000 borrowers, only 2 days of history, 3,000 reques
 
 In the profile, the HTTP loops have 61% of the CPU, the compiler 10%, and the payments' three readers 4.4%, since each fetches and parses the topic for itself.
 With what they call, `PartReader` has 18%, `Evaluator` 25% and `FlatTrees` 3%. No method of Furrow's has over 2.4% by itself.
+
+[Scores that cross nodes](gathering.md) explains the device reads, and has the later profiles.
