@@ -103,7 +103,7 @@ All runs used one set-up, with the payments' summaries written again for the lat
 | p50 and p99, ms | 5.6 and 792 | 1.5 and 14.2 | 6.7 and 54 |
 
 The middle run also has the governor and the packed writes. The last began with a p50 of 1.5 ms and a p99 of 6 to 12, until other work took the machine just before the measured time.
-Device reads were 5.22 a request with the old summaries and 2.44 with the new, where about 2.5 is one for each entity that is not shared. The benchmark's count reads low when others use the disk, and gave 1.96 and 0.96 in the first and last runs above.
+Device reads were 5.22 a request with the old summaries and 2.44 with the new. One record for each entity would be 2.8, less those that are shared. The benchmark's count reads low when others use the disk, and gave 1.96 and 0.96 in the first and last runs above.
 A run at 8,000 requests/s on those 12 cores, beside that other work, fell behind its streams and refused most scores. The shared answers, the older instant and the digests were never timed apart.
 
 With every node starved of CPU, further attempts were 9.8% of 91,000 calls, beyond the reserve.
