@@ -184,7 +184,11 @@ final class PlacementRules {
         deliberation.change(
             new Change.PutTable(table.withFormer(grew ? ended.endedByGrowth() : ended)));
       }
-      Partitions known = before == null ? Partitions.unowned(table.id(), command.count()) : before;
+      Partitions known =
+          before == null
+              ? Partitions.unowned(
+                  table.id(), command.count(), deliberation.catalog.cluster().level())
+              : before;
       Partitions next = known.withCount(command.count(), id);
       // The old partitions may still hold, or get, records of the new ones' ranges.
       if (known.count() < next.count() && deliberation.catalog.isRanged(table)) {
@@ -236,7 +240,10 @@ final class PlacementRules {
 
   static Result report(Deliberation deliberation, Command.ReportReaderLoad command) {
     return changeReaders(
-        deliberation, command.tableId(), topic -> topic.withLoad(command.node(), command.load()));
+        deliberation,
+        command.tableId(),
+        topic ->
+            topic.withLoad(command.node(), command.load(), deliberation.catalog.cluster().level()));
   }
 
   static Result report(Deliberation deliberation, Command.ReportReach command) {

@@ -13,6 +13,7 @@ import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Json;
+import dev.furrow.core.Level;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.util.List;
@@ -186,12 +187,14 @@ class CutsTest {
     cluster.run(new Command.RemoveNode("d"));
     assertThat(cluster.catalog().findPartitions(table))
         .isEqualTo(
-            Partitions.unowned(table, 3).withReaders(Map.of(0, "a"), Map.of(), Map.of("b", 7L)));
+            Partitions.unowned(table, 3, Level.NEWEST)
+                .withReaders(Map.of(0, "a"), Map.of(), Map.of("b", 7L)));
   }
 
   @Test
   void readsTheFirstReleasesRecordsOfPartitions() {
-    Partitions assigned = Partitions.unowned(17, 2).withReaders(Map.of(0, "a"), Map.of(), Map.of());
+    Partitions assigned =
+        Partitions.unowned(17, 2, Level.V0_5).withReaders(Map.of(0, "a"), Map.of(), Map.of());
     String record = "{'table_id': 17, 'count': 2, 'owners': {'0': 'a'}, 'mis_keyed_at': null}";
     assertThat(read(record, Partitions.class)).isEqualTo(assigned);
 

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.shards;
 
+import dev.furrow.core.Level;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,9 @@ import java.util.TreeMap;
  * @param loads what each reader has said since the partitions last moved, in percent of a core
  */
 public record Demand(int readers, Map<String, Integer> loads) {
+  /** Below level 6, a new topic's and that after a surge. */
+  public static final Demand UNLIMITED = new Demand(Integer.MAX_VALUE, Map.of());
+
   /** A new topic's, and the least after a surge. So many read several million records a second. */
   public static final Demand AMPLE = new Demand(8, Map.of());
 
@@ -28,13 +32,19 @@ public record Demand(int readers, Map<String, Integer> loads) {
     loads = Collections.unmodifiableMap(new TreeMap<>(loads));
   }
 
+  static Demand first(Level level) {
+    return level.isAtLeast(Level.V0_6) ? AMPLE : UNLIMITED;
+  }
+
   /** Grows at once. It shrinks only by half or more, since each move delays some events. */
-  Demand with(String node, int load, Set<String> owners) {
+  Demand with(String node, int load, Set<String> owners, Level level) {
     if (!owners.contains(node)) {
       return this;
     }
     if (load >= SATURATED) {
-      return new Demand(Math.max(readers, afterSurge(owners.size())), Map.of());
+      return level.isAtLeast(Level.V0_6)
+          ? new Demand(Math.max(readers, afterSurge(owners.size())), Map.of())
+          : UNLIMITED;
     }
     Map<String, Integer> all = new TreeMap<>(loads);
     all.put(node, load);

@@ -3,6 +3,7 @@ package dev.furrow.catalog.shards;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.furrow.core.Level;
 import dev.furrow.core.Micros;
 import dev.furrow.core.Times;
 import java.util.Collections;
@@ -41,19 +42,19 @@ public record Partitions(
     // Older records have none of these.
     trials = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(trials, Map.of())));
     proven = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(proven, Map.of())));
-    demand = requireNonNullElse(demand, Demand.AMPLE);
+    demand = requireNonNullElse(demand, Demand.UNLIMITED);
     usual = requireNonNullElse(usual, UsualFields.UNKNOWN);
     cutOffAt = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(cutOffAt, Map.of())));
   }
 
-  public static Partitions unowned(int tableId, int count) {
+  public static Partitions unowned(int tableId, int count, Level level) {
     return new Partitions(
         tableId,
         count,
         Map.of(),
         Map.of(),
         Map.of(),
-        Demand.AMPLE,
+        Demand.first(level),
         Times.NEVER,
         UsualFields.UNKNOWN,
         Map.of(),
@@ -73,8 +74,8 @@ public record Partitions(
   }
 
   /** Takes in how much of a core, in percent, an owner spends on reading. */
-  public Partitions withLoad(String node, int load) {
-    Demand next = demand.with(node, load, Set.copyOf(owners.values()));
+  public Partitions withLoad(String node, int load, Level level) {
+    Demand next = demand.with(node, load, Set.copyOf(owners.values()), level);
     return new Partitions(
         tableId, count, owners, trials, proven, next, misKeyedAt, usual, cutOffAt, topicId);
   }

@@ -10,6 +10,7 @@ import dev.furrow.catalog.shards.Demand;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.core.Level;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -131,7 +132,7 @@ class ConsumersTest {
   void aTopicHasAsManyReadersAsItsLoadNeeds() {
     String[] all = {"a", "b", "c", "d", "e", "f"};
     Partitions wide = start(12, all);
-    assertThat(after(wide.withLoad("a", 1), all).owners()).isEqualTo(wide.owners());
+    assertThat(after(wide.withLoad("a", 1, Level.NEWEST), all).owners()).isEqualTo(wide.owners());
     assertThat(after(loaded(wide, 12), all).owners()).isEqualTo(wide.owners());
 
     Partitions narrow = after(loaded(wide, 5), all);
@@ -139,7 +140,9 @@ class ConsumersTest {
     assertThat(shares(after(loaded(narrow, 30), all).owners(), all))
         .containsExactlyInAnyOrder(4, 4, 4, 0, 0, 0);
     String reader = narrow.owners().values().iterator().next();
-    assertThat(shares(after(narrow.withLoad(reader, Demand.SATURATED), all).owners(), all))
+    assertThat(
+            shares(
+                after(narrow.withLoad(reader, Demand.SATURATED, Level.NEWEST), all).owners(), all))
         .containsOnly(2);
 
     String[] rest = Stream.of(all).filter(name -> !name.equals(reader)).toArray(String[]::new);
@@ -202,14 +205,14 @@ class ConsumersTest {
   private static Partitions loaded(Partitions topic, int percentEach) {
     Partitions told = topic;
     for (String owner : topic.owners().values()) {
-      told = told.withLoad(owner, percentEach);
+      told = told.withLoad(owner, percentEach, Level.NEWEST);
     }
     return told;
   }
 
   private Partitions start(int partitions, String... nodes) {
     Stream.of(nodes).forEach(this::join);
-    return after(Partitions.unowned(16, partitions), nodes);
+    return after(Partitions.unowned(16, partitions, Level.NEWEST), nodes);
   }
 
   private void join(String name) {
