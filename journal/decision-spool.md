@@ -56,6 +56,6 @@ The audit log still gets `unclean_stop` after every kill. The machine's boot id 
 | 3 | 630 | 935 | 6,671 | 11,670 | 165 |
 | 4 | 631 | 980 | 6,783 | 13,467 | 174 |
 
-That is about 0.5 µs in all, of a request's 160. The spool takes 4 to 32 MiB of page cache, by the size of the heap.
+That is about 0.5 µs in all, of a request's 160. The spool then took 4 to 32 MiB of page cache, by the size of the heap. Under a shortage of memory its pages were dropped, so [it is now smaller, and locked](one-pass.md#the-decisions-spool).
 
 **Tests.** `SpoolTest`, `LostDecisionsTest` and `PurgedRequestsTest.soAreThoseThatAKillLeftOnIt`.

@@ -23,7 +23,16 @@ Rival settings therefore took turns every 1.5 or 2 s within one run. [The patch]
 
 `Staffing` added a loop at 65% busy, and went back from two only under 60% in all. So a load that kept one loop 70% busy ran on two, for a third more CPU.
 It now adds one at 85%. It can't know beforehand what doing without a loop will save, so it tries, and waits twice as long after each failure.
-The price is a longer queue: by our sums 0.6 ms on average at 85%.
+
+**The price is a longer queue.** A fourth run had the whole evaluator, at 5,800 requests/s on six cores, with six turns of each:
+
+| | Busy | µs a score | p50, ms | The turns' p99, ms |
+|---|---|---|---|---|
+| One loop | 89% | 154 (148 to 158) | 2.9 | 6, 10, 10, 10, 15, 27 |
+| Two | 59% each | 205 (201 to 217) | 1.2 | 3, 3, 5, 15, 15, 31 |
+
+So 89% is too busy for a p99 of 5 ms, and 85% is not shown to hold it. The ratio was 0.75 in all three runs, so two loops now try becoming one at 110% in all.
+A node that needs more than that gains nothing: at `f632d1a3` the main benchmark kept its loops 120% busy, and their cost did not move.
 
 ### Why two cost more
 
@@ -42,7 +51,7 @@ This also explains why a score costs twice as much at a low rate as in a loop of
 | Also tried | One loop | Two | Four | Verdict |
 |---|---|---|---|---|
 | Waking an idle loop every 110 µs | 99, against 106 | 125, against 139 | 152, against 165 | **Not kept, although it would improve the benchmark.** It only moves the cost to the host, which then polls all the time. A node that had a use for the time saved would not be sleeping. |
-| A round at most every 0.4 ms; 0.8 ms | 104; 101, against 106 | 131 at 0.8 ms, against 143 | | Not kept. It adds 0.5 to 1.5 ms to the median, and the p99 is not yet within its target. |
+| A round at most every 0.4 ms; 0.8 ms | 104; 101, against 106 | 131 at 0.8 ms, against 143; and 206 at 0.5 ms, against 205 | | Not kept. It adds 0.5 to 1.5 ms to the median, and the p99 is not yet within its target. |
 | Pinning each loop to a core, with or without the other threads | 94-105, against 91-102 | 115-154, against 120-143 | | No gain |
 
 ## The steps of a score
@@ -56,6 +65,8 @@ Shares of two profiles, in µs a score. The second had 1,500 scores a second on 
 | Three latency timers | 2.5 | Under 1.3 | `Latencies` has two cache lines in place of a dozen objects. |
 | Tokens | 3.0 | Under 1.3 | A connection remembers its verdict for one edition of the catalog. |
 | Collecting disk reads | 1.0 | Under 0.5 | They are taken from the kernel's ring. |
+| A decision's columns, on the loop | 1.2 | Not measured | A loop only appends the bytes that the spool takes too. |
+| Pinning a read's pages | 2.6 | Not measured | A loop's first sixteen fetches lie on huge pages. |
 | An identity hash, and the wall clock's microseconds | 1.6 | | Both were calls into the JVM. |
 
 | Not built | It would save | |
@@ -63,9 +74,40 @@ Shares of two profiles, in µs a score. The second had 1,500 scores a second on 
 | One record in place of the futures | 2 | Each layer's failures would need a second way up, beside the futures that forwards and parts use. |
 | Finding the alias once | 0.4 | The second look-up is warm. |
 | A stream's lag once for each tick and shard | 0.8 | A model is asked about twice a tick on a node, so keeping it for each model would gain nothing. |
-| Building a decision's row off the loop | 1.3 | A request's inputs would be written as JSON twice. |
 | Reading without Netty's channel and `SslHandler` | 2 to 4 | It needs a second TLS handler. |
 | Huge pages for class data and `malloc` | 3% of the loops | One run, in which one node's memory was collapsed from outside. It needs a thread that sweeps the process's mappings. |
+
+## The compilers
+
+They take 20 to 25 µs in the benchmark's second minute. Of 5.4 s of optimizing in such a window, a fifth was for methods that had been optimized before, a seventh for the first spill and merge,
+a tenth for Kafka's client, and an eighth for the page of metrics and the JDK's making of classes. No method had over 5%.
+
+Code that runs once a beat needs five minutes to reach 5,000 calls. We gave it lower thresholds with `CompileThresholdScaling`, for Kafka's client and reader, Ratis, the timeline, the registry and replication.
+One run had three nodes with two optimizing compilers each, at 3,000 requests/s:
+
+| The thresholds | The compilers' CPU-seconds in the first 40 s | Their ms a second from 40 to 80 s | Kafka's, the peers' and the log's |
+|---|---|---|---|
+| **As they are** | 13.1 | 102 | 79 |
+| Times 0.15 | 19.1 | 124 | 69 |
+| Times 0.05 | 20.8 | 95 | 70 |
+
+**Not kept.** It costs a starting node 7 s, and hardly lowers what follows. On a node of two cores the compiler was still behind after 70 s.
+
+## What a routing client can save
+
+With a client for each of 60 teams, each sends a node about 220 requests a second. So there is nothing to pipeline without a wait of several milliseconds, and a shorter head would save under 2 µs.
+
+What routing does give a node is a third of the keys. But its cache is filled with the stored rows of all its copies, and keeps a sixteenth for summaries. `roles.patch` fills in only the rows of the shards that
+the node leads, and gives summaries more. In that same run, through the Java client, with 600 borrowers:
+
+| For summaries | Read from the disk, MB/s | The loops, ms a second |
+|---|---|---|
+| A sixteenth, as it is | 36 (33 to 42) | 311 |
+| 44% | 27 (25 to 28) | 295 |
+| 68% | 20 (17 to 22) | 262 |
+
+Each row is another node, and the busy keys fell on them unevenly, so this is rough. **It is not in the product.** A plain caller asks every node about every key, and would lose most of its cached rows.
+So would a node that takes over a shard, just when it is busiest; we did not run either case. To keep it, a node must divide its cache by the traffic that it sees, and stay warm for one peer's shards.
 
 ## The decisions' spool
 
@@ -84,3 +126,18 @@ A page of metrics allocated 16 MB, which at the benchmark's one a second was a q
 and grows by only what each write needs. The page is now written on a platform thread.
 
 The loops still allocate 10 KB a score, and Kafka's reader 2 KB an event. Collecting takes 1 to 4 µs a request, so we left both.
+
+## What is left
+
+One loop at 6,667 requests/s, by the profiles above:
+
+| | About, µs | Floor |
+|---|---|---|
+| The kernel: sending, receiving and sleeping | 25 | The same, for a request in each packet |
+| The kernel: one direct read | 10 to 14 | None, if the summary is in memory |
+| BoringSSL | 7 | |
+| Netty's reading, and the TLS engine's Java | 6 | 2 |
+| HTTP, tokens and admission | 7 | 2 |
+| Routing, lag, queues, the answer and the decision | 15 | 6 |
+
+The p99 of 5 ms is **not met,** and we could not trace it on a shared disk. A shorter time slice for the loops (`sched_setattr`) on nodes of few cores is the next thing to try: on two cores they waited for one for 100 to 145 ms in each second.
