@@ -52,7 +52,7 @@ Not tried: a retry that takes up its first attempt's run, and seed 51 on idle co
 
 A node checked its own copies first, so with three nodes one did all the work, and a restart lost it all.
 
-**Fix.** From level 6 on, a shard's members tell each other when a run has done it. A run is known by its caller's idempotency key, or by when it came due.
+**Fix.** From level 6 on, a shard's members tell each other when a run has done it. A run is known by its caller's idempotency key, or by when it came due, until it has ended.
 Another attempt, on any node, does only the shards that are left, and joins those under way on its own node. The notes are in memory, so a restart of all members still loses them.
 
-**Test.** `NightlyRetryTest`. It restarts the node between two attempts, not during one.
+**Test.** `NightlyRetryTest`. It kills the node during a run.

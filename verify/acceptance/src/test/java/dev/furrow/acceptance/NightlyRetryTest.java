@@ -6,9 +6,14 @@ import static org.awaitility.Awaitility.await;
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Request;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import dev.furrow.local.LocalNode;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -28,7 +33,7 @@ class NightlyRetryTest {
   private final long start = Times.wallClock() - Times.DAY;
 
   @Test
-  void aRetryAfterARestartRedoesNoShard() {
+  void aRetryOnAnotherNodeDoesOnlyTheShardsThatAreLeft() throws IOException {
     owner.apply(
         """
         sources:
@@ -37,47 +42,43 @@ class NightlyRetryTest {
         views:
           - {name: shops, version: 1, team: cards, source: taps, features: {taps: {agg: count, window: 30d}}}
         """);
-    write(1);
-    long checked = checkedBy("first", 0);
-    assertThat(checked).isPositive();
-
-    write(2);
-    CLUSTER.nodes().kill(CLUSTER.nodes().nodes().getFirst().name());
-    assertThat(checkedBy("first", 1)).isEqualTo(checked);
-    CLUSTER.nodes().startMissing();
+    write(0, EVENTS);
+    LocalNode first = CLUSTER.nodes().nodes().getFirst();
+    int busy = EntityKey.of(1).shard(2);
+    Path data = CLUSTER.nodes().dir().resolve(first.dataDir());
+    StuckStore.obstruct(data.resolve("shards/" + (1 - busy) + "/1/manifest"));
+    Request run = Request.post("/v1/nightly", Body.json(Map.of()));
+    var _ = client.sendAsync(run.onlyTo(urlOf(0)).withTimeout(Duration.ofMinutes(5)));
+    String done = "Shard " + busy + ": the nightly run has checked";
     await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> client.send(Request.get("/ready").onlyTo(urlOf(0))).succeeded());
-    assertThat(checkedBy("first", 0)).isEqualTo(checked);
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> Files.readString(Path.of(first.log())).contains(done));
+    write(EVENTS, 4 * EVENTS);
+    CLUSTER.nodes().kill(first.name());
 
-    assertThat(checkedBy("second", 0)).isGreaterThan(checked);
+    long byTheRetry = checkedBy(run);
+    long byTheNextRun = checkedBy(run);
+
+    assertThat(byTheRetry).isPositive().isLessThan(byTheNextRun);
   }
 
-  private long checkedBy(String key, int node) {
-    Request run = Request.post("/v1/nightly", Body.json(Map.of())).withIdempotencyKey(key);
-    return client.send(run.onlyTo(urlOf(node))).orThrow().json().required("checked").asLong();
+  private long checkedBy(Request run) {
+    return client.send(run.onlyTo(urlOf(1))).orThrow().json().required("checked").asLong();
   }
 
   private static URI urlOf(int node) {
     return URI.create(CLUSTER.nodes().urls().get(node));
   }
 
-  private void write(int borrower) {
+  private void write(int from, int to) {
     client.write(
         "taps",
         Body.json(
-            IntStream.range(0, EVENTS)
+            IntStream.range(from, to)
                 .mapToObj(
                     id ->
                         Map.of(
-                            "borrower",
-                            borrower,
-                            "id",
-                            id,
-                            "at",
-                            Times.format(start + id),
-                            "shop",
-                            "a"))
+                            "borrower", 1, "id", id, "at", Times.format(start + id), "shop", "a"))
                 .toList()));
   }
 }

@@ -116,7 +116,8 @@ public final class Nightly implements RouteGroup, AutoCloseable {
         request -> {
           purge.run();
           Object key = Objects.requireNonNullElseGet(request.idempotencyKey(), UUID::randomUUID);
-          return run(new Order("asked " + key, /* tendsFirst= */ true));
+          // Once a run has ended, the same key starts another.
+          return run(new Order(key + " after " + lastStart(), /* tendsFirst= */ true));
         });
   }
 

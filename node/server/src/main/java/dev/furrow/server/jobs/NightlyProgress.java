@@ -14,12 +14,15 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Which shards a nightly run has done, so that another attempt at it does only the rest. Each
  * shard's members keep that in memory for one another, and so it outlasts a node's restart.
  */
 final class NightlyProgress {
+  private static final Logger LOG = LoggerFactory.getLogger(NightlyProgress.class);
   private static final int MOST_RUNS = 32;
 
   /** Tells of a shard's result, or without one asks for it. */
@@ -52,6 +55,8 @@ final class NightlyProgress {
                 List<Verification> known = tellOthers(new Note(run, shard, null));
                 Verification done = known.isEmpty() ? work.get().join() : known.getFirst();
                 var _ = tellOthers(new Note(run, shard, done));
+                LOG.info(
+                    "Shard {}: the nightly run has checked {} checkpoints", shard, done.checked());
                 return done;
               },
               Thread::startVirtualThread);
