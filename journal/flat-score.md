@@ -45,7 +45,10 @@ An average score folds 290 rows for 140 measures. 95 rows are the tail's, in 14 
 | Warm (one round) | 51.7 | 43.9 |
 
 `EvaluatorBenchmark` ran once for each build, side by side. `deep` went from 86-96 µs to 80-90, and `sparse`, `busy`, `mixed` and `hot` stayed within the noise.
-Its `stored` was 2 to 9% slower. That loop then got its lengths a word at a time, which was not timed there again. Training was not timed.
+Its `stored` was 2 to 9% slower. That loop then got its lengths a word at a time, and in a second pair took 19.6-20.0 µs against 19.1-20.6. Training was not timed.
+
+On a quiet machine, at 20,000 requests/s with 3,000 borrowers, the benchmark's `scoring` fell from 120-134 µs to 93-110 between `f632d1a3` and `d0f488d9`, in three runs each.
+That span also has changes to the request's path outside the evaluator. Device reads were 1.2 a request, so the aim of one is missed too.
 
 ## A second path
 
@@ -79,7 +82,10 @@ Eight rules that count sightings served 22.4 to 24.0%, so it stays as it is.
 
 A read of a key with 3,000 events a second, by one of 60 models, catches up with seven ticks. It took each by itself, and copied a row for every `last` each time.
 It now takes them together, unless one loses a row that another gained. It copies only the rows that are still the best afterwards, and finds extremes a stretch at a time.
-By turns, that took a read from 399, 467 and 386 µs to 301, 346 and 282. Building the folds fell by a tenth. **The stall at a key's first live fold was not measured again.**
+By turns, that took a read from 399, 467 and 386 µs to 301, 346 and 282. Building the folds fell by a tenth.
+
+**The stall at a key's first live folds remains.** One run of `harrow --hot` had 100 borrowers, 3,000 requests/s, nodes of 2 cores and a profiler. It missed 21,988 requests in its first 25 s,
+in which the JVMs were cold too, and none afterwards. Its p99 was then 44 ms, and none of 181 checked answers was wrong. Evaluation took 145 µs a request, of which live folds had 38%.
 
 A quarter of what is left is the fold's kernels. One live fold for all models would, by estimate, halve a read and build six times faster. It was not built.
 
