@@ -31,8 +31,17 @@ It now adds one at 85%. It can't know beforehand what doing without a loop will 
 | One loop | 89% | 154 (148 to 158) | 2.9 | 6, 10, 10, 10, 15, 27 |
 | Two | 59% each | 205 (201 to 217) | 1.2 | 3, 3, 5, 15, 15, 31 |
 
-So 89% is too busy for a p99 of 5 ms, and 85% is not shown to hold it. The ratio was 0.75 in all three runs, so two loops now try becoming one at 110% in all.
-A node that needs more than that gains nothing: at `f632d1a3` the main benchmark kept its loops 120% busy, and their cost did not move.
+The main benchmark then ran on a machine of its own, at `d0f488d9` and 20,000 requests/s:
+
+| | Runs | Per CPU-second | p99, ms | The loops, µs | The compilers; the registry |
+|---|---|---|---|---|---|
+| **As kept** | 3 | 3,262; 3,554; 3,228 | 6.5; 6.3; 7.6 | 157; 138; 163 | 32, 29, 24; 7 |
+| Held to one loop | 1 | 3,506 | 16.1 | 136 | 30; 7.0 |
+| With [lower thresholds](#the-compilers) | 1 | 3,351 | 8.8 | 157 | 23; 5.2 |
+| Both | 1 | 3,584 | 17.2 | 136 | 26; 5.3 |
+
+**One loop at 90% breaks the limit of 15 ms,** and saved only about a seventh there. The quarter above was on a crowded machine. We had just raised the load at which two loops try
+becoming one, from 105% to 110% in all, and took that back. A node that needs more than 105% gains nothing from any of this, and in two of those three runs the nodes did.
 
 ### Why two cost more
 
@@ -92,6 +101,7 @@ One run had three nodes with two optimizing compilers each, at 3,000 requests/s:
 | Times 0.05 | 20.8 | 95 | 70 |
 
 **Not kept.** It costs a starting node 7 s, and hardly lowers what follows. On a node of two cores the compiler was still behind after 70 s.
+On nodes of six cores the two runs above suggest 3 to 6 µs, which is within what runs differ by.
 
 ## What a routing client can save
 

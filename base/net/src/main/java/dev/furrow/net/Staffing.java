@@ -14,7 +14,7 @@ final class Staffing {
   static final double COMFORTABLE = 0.45;
 
   /** The share of one loop's time that doing without a loop may save. */
-  private static final double HOPED_SAVING = 0.45;
+  private static final double HOPED_SAVING = 0.4;
 
   /** The weight of the last review in what is usual. */
   private static final double SMOOTHING = 0.2;
