@@ -58,6 +58,11 @@ The first had 45,000 borrowers with tails and the second 150,000, which costs th
 | **All** | **1,200** | **820** |
 | **µs for a request's 7.5 events on three copies** | **27** | **18** |
 
+`RowsBenchmark` has writes of 75 rows, and a large dictionary that is still growing. In three pairs on busy cores, an append took 989, 905 and 1,040 ns with the filters only, and 811, 711 and 852 with all steps.
+
+On a quiet machine at 20,000 requests/s, `d0f488d9` spent 20 µs a request on applying and 19 on Kafka. That includes the backfill's rows and the decisions.
+With 30,000 events/s on `standard`, a topic with a partitioner of its own cost the nodes 20.5 CPU-seconds, and one with Furrow's 17.9, in one run each on busy cores.
+
 JSON lines that are written over HTTP now go through the same `FlatJson` as records, for as long as each line is flat. That took a row from 2,100-2,450 ns to 1,200-1,400, over two runs each.
 
 ## What did not help
@@ -77,5 +82,6 @@ since the base would keep what a purge has removed. In the first 25 to 30 s afte
 |---|---|---|---|
 | Applying | 18 | 2.7 | Six cache misses a row: the index, the entity, its chunk, the filter, and two for a large dictionary. A head in the index's slot would save one. |
 | Reading | 24 at this rate, about 4 of it for each fetch | 6.5 | Kafka's client takes a third, with an object and two buffers for each record. Parsing and building take 10, spread over twenty methods. |
+| Small writes | About 7 µs for each write and copy | | A write of 6 rows takes 11 µs, against 12 before. That matters once many readers each feed many shards. Appending the writes of one log entry as one would share it. |
 | Late rows' look-ups | About 4.5 | | Two page faults of 10 µs for each run that is asked, on every copy. They now go in the order of the files, which was not measured. Batched direct reads are not built. |
 | Spills | 3.5 | 1 | A third is opening and syncing the file, and a sixth is growing its buffer. |

@@ -113,14 +113,14 @@ A quarter of loading models was finding each attribute's name again and again, w
 | Map an image of the tail | Not built. Chunks are filled in place, so an image can't be appended to. One for each quarter of growth would write five times the spills' bytes, and leave a fifth of the rows to insert. Each score would then take a dozen page faults, until all was read anyway. |
 | Spill sorted runs, and serve from them at once | Not built. A score would read up to 360 files, and such a spill [cost three times as much](tails.md#the-spill). |
 | Spill the addresses of the writes | Not built. By estimate it takes 30 ns a row, but ties a stored format to the layout of memory. |
-| **Keep the format, and copy the packed bytes** | Kept. A row went from 390 ns to 210-250, and old spills gain as much. |
+| **Keep the format, and copy the packed bytes** | Kept. In three pairs on busy cores a row went from 357, 374 and 380 ns to 284, 274 and 323. On cores of its own it took 390, and later 210-250. Old spills gain as much. |
 
-So the time still grows with the tails. At that speed eight cores take 1.6 GB a second, which is about what a disk gives, and no format that needs the rows in memory can beat the disk.
+So the time still grows with the tails. At 230 ns eight cores take 1.6 GB a second, which is about what a disk gives, and no format that needs the rows in memory can beat the disk.
 
 ### Traffic waits for the warm-up
 
 The warm-up began as soon as the models were loaded. If the stores took longer to open, it found no rows and ended at once, so `/ready` was true of a cold node. It now waits for the copies.
-A node also reports that it is cold, and the others and the Java client ask it last. That holds only for a minority, or after a full stop the first warm node would get everything.
+A node also reports that it is cold, and the others and the Java client ask it last. No run has measured what that gains. It holds only for a minority, or after a full stop the first warm node would get everything.
 
 ### Next
 
