@@ -61,7 +61,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [request-memory](request-memory.md) | Bounding the memory of requests |
 | | [decision-log](decision-log.md) | The decision log, and the gate that reads it |
 | | [decision-spool](decision-spool.md) | Decisions that outlive their process |
-| | [governor](governor.md) | One governor for a node: a first attempt |
+| | [governor](governor.md) | One governor for a node |
 | | [slow-nodes](slow-nodes.md) | One verdict of slow |
 | | [stalled-shards](stalled-shards.md) | A stalled shard stalls only itself |
 | | [client-hedging](client-hedging.md) | Hedging in the Java client |
@@ -116,6 +116,13 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [third-round](third-round.md) | A third round on cost |
 | | [separate-machines](separate-machines.md) | On separate machines |
 | | [truthful-benchmark](truthful-benchmark.md) | A benchmark that tells the truth, and its baseline |
+| | [one-pass](one-pass.md) | What a score costs outside the evaluator, and why one loop is cheaper than two |
+| | [flat-score](flat-score.md) | Where a score's evaluation goes, and why a second path was not kept |
+| | [logged-rows](logged-rows.md) | An event's cost from the reader to three tails |
+| | [upkeep-once](upkeep-once.md) | Doing upkeep once |
+| | [gathering](gathering.md) | Scores that cross nodes |
+| | [stream-scale](stream-scale.md) | What a stream costs a node in a large cluster |
+| | [fourth-round](fourth-round.md) | What those gained together |
 | Project | [layout](layout.md) | Six folders, and the node's modules |
 | | [one-home-for-each-rule](one-home-for-each-rule.md) | One home for each rule, and the end of level 4 |
 | | [ci](ci.md) | Running the tests side by side |
@@ -132,7 +139,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 ## Bugs
 
 One file for each: how it showed, its cause, the fix, its test and its cost. Those up to 104 were listed by outside checks of `7a663c9`,
-and the rest were found by testers, which were models. [Checks on the way to 0.5.0](checks-of-0.5.0.md) has the runs of the promise check, and what the fixes cost.
+and the rest were found by testers, which were models. The checks on the way to [0.5.0](checks-of-0.5.0.md) and [0.6.0](checks-of-0.6.0.md) have the runs of the promise check, and what the fixes cost.
 
 | Bug | |
 |---|---|

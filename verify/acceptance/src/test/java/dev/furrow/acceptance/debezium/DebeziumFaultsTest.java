@@ -101,7 +101,8 @@ class DebeziumFaultsTest {
     other.sql("CREATE TABLE brake (seconds real PRIMARY KEY); INSERT INTO brake VALUES (0)");
     Map<String, String> settings = PIPELINE.settings("behind", "behind");
     // The query runs between two changes, so its sleep slows the connector and not its heartbeats.
-    settings.put("heartbeat.interval.ms", "200");
+    // It works for one interval between two sleeps, so even a fast machine takes long.
+    settings.put("heartbeat.interval.ms", "5");
     settings.merge("heartbeat.action.query", ", pg_sleep(seconds) FROM brake", String::concat);
     Payments table = follow("behind", settings);
 
