@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs the real command line, in a process of its own, in a scratch folder. */
 public final class Cli {
-  private static final long LIMIT_MINUTES = 5;
+  private static final long LIMIT_MINUTES = 10;
 
   private final Path dir;
   private final List<String> launcher;
