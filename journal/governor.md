@@ -53,6 +53,38 @@ in any standing queue starved some callers that wait for their answers, so it ne
 
 **What did not help.** Shedding after 10 ms of standing, in place of 20, made the simulated p99 worse. Putting the C2 compiler at nice 10 changed nothing that one pair of runs could show, at 31 ms against 32, though we did not confirm that the value took hold.
 
+## Where overload stands
+
+The target is 90% of the capacity answered at a p99 of 25 ms. **The p99 is missed in every run.** No capacity was searched for: the figure in the table is a guess, and the nodes' compilers still took 17 to 27% of their CPU.
+No answer was wrong. In the benchmark's runs no score was stale, and no write or health check failed, but the writes' p99 was 110 to 730 ms.
+
+| 60 teams, three nodes | Guessed capacity | 1.5 times: answered/s; p99 ms | 3 times | Normal after, s |
+|---|---|---|---|---|
+| `harrow`, 300 borrowers, 2 cores each, plain callers; the last build | 7,000 | 10,497, which is all; 89 | 12,951; 227 | 0; 0 |
+| `standard`, 1 core each, plain callers; before the last three cures | 4,500 | 4,575; 64 | 5,163; 32 | Not within 6; 0 |
+| The same through the Java client | 4,500 | 4,806; 68 | 8,212; 32 | 0; 1 |
+| The same behind `deploy/haproxy.cfg`, on the last build | 3,500 | not run | About 800; 116 to 886 by the second | 1, but for one bad second |
+
+The proxy's run says little, since the proxy, the driver and the nodes shared a few crowded cores. It shows only that the set-up works, and that it refuses requests at ordinary load when the nodes stall.
+
+The two collapses were tried on six nodes of one core, which were much slower than those of the first table.
+
+| Trial | Result |
+|---|---|
+| A flood of 150,000 events/s | The reader fell behind even at 2,000 scores/s, with a sixth of them refused. At 8,000 it got 42% of its core and **no score was answered.** The governor gives a stream up at 10 s of lag, and refusals are never rested. |
+| A flood of 75,000, and 8,000 scores/s, after 48 s of warm-up | The lag rose to 1.4 s and settled at 0.7. It answered 2,465/s at a p99 of 219 ms. We did not run 0.5.0 at this rate. |
+| 13,000 scores/s, after 38 s of warm-up | It answered 3,442/s at a p99 of 580 ms, and 41% of the misses were time-outs. |
+
+**What limits it.** A loop has one thread's weight. On a core that it shares with the compilers and a reader it gets 20 to 35%, in turns of some milliseconds, and at 33 µs each the refusals alone can use that up.
+The callers then run out of connections, and their requests age where no node can see them.
+
+**Next.**
+1. Lower the compilers' priority once a node is warm. They are its largest load that the governor can't pace.
+2. Rest the loops for refusals too while a stream loses ground, and don't give a stream up while every score needs it.
+3. Run `overload-fraud`, the proxy, `calm`, `neighbours` and `busy-keys` on cores of their own, three times, with a capacity that was searched for. The first, third and last have not been run with the governor.
+4. Give a busy key's first fold a thread that is not nice. It is not paced, but still runs at nice 10.
+5. Have the loaders' `Pace` and the disk's races use the governor and the one budget.
+
 ## Background work
 
 Nice values have three faults. They govern no disk. They hold for each thread, so many threads add up. And they can't be taken back, so starved upkeep needed `relief` threads.
@@ -65,6 +97,9 @@ We took the idea of elastic work from CockroachDB: threads pay for slices of 0.5
 - We kept nice 10 for bulk threads, and so the `excess` pool. Parsers and the JSON writer never call `pace`, and at full priority six such threads would crowd a loop out.
 - We deleted `Cores`, and put it back when `WorkersTest` failed. One team's reads that a door let in pay nothing, so only `Cores` keeps them from [holding up heartbeats](bugs/381-flood-holds-up-heartbeats.md).
 - We did not merge the small pools into one. Their threads end when idle, and their names are how a node's CPU is accounted for.
+
+One run of `neighbours` had one node of one core, at 800 requests a second. The other teams' p99 was 930 ms beside a slow model, 349 beside wide reads, 89 beside a portfolio, 50 beside training and 70 beside history, against a target of 15.
+The first two were stalls of the first seconds, in which the driver's one core may have had a part. We have no run without pacing to compare, so **pacing's gain is shown only in simulation.**
 
 ## Nodes that stopped taking connections
 
