@@ -5,7 +5,7 @@ Unless a row says otherwise, nodes ran without the optimising compiler, to spare
 
 ## What they found
 
-All were found at `9eca426e`, the first three with the real Debezium connector against SQL.
+All were found at `9eca426e`, the first three with the real Debezium connector against SQL. `d0f488d9` ended the first two, and asks about three more names. The rest are [known issues](../docs/limits.md).
 
 | Finding | Example |
 |---|---|
@@ -16,6 +16,8 @@ All were found at `9eca426e`, the first three with the real Debezium connector a
 | A mistyped second key trains as zeros, unmarked. | `_unknown_entity` concerns only the label's own key, as documented, so the merchant `007` for `7` is not shown. |
 | Some marks of a deletion are stored as rows without a question. | `operation`, `operationType`, `header__change_oper`, `cdcOp`, `is_delete` and `meta.deleted` |
 | A change feed in JSON can't have a `date` beside a `timestamp`. | One `time_unit` holds for both, so every record is a reject, though it carries its schema. The values are marked. |
+
+The cure for a shared id leaves one case. If one of the two rows is deleted in that transaction, the other can keep the deleted one's values.
 
 ## The upgrade from the real 0.5.0
 
@@ -30,6 +32,7 @@ After each step every node replays earlier scores, explains decisions and builds
 | `9eca426e` | 1 | Ended in its set-up: my script promoted before the topic was read. |
 | `9eca426e` | 1 | Failed by my error, a wrong field in the search of decisions. The rows, values, replays and restores passed. |
 | `74ac1e6a` | 2 | Passed. No decision was missing. A topic whose rows omit an optional field and carry an undeclared name was read as before, up to the finish. |
+| `b2d697f7` | 4 | Passed, with 238 files in the archive. One decision was missing, from just before a node of 0.5.0 was killed, as that release allows. |
 
 `ReleasedFormatsTest` now keeps a folder that 0.5.0 wrote, with runs, summaries, spill files and a log. Its first two versions failed by my errors: a variance of 10^34 was saved in another spelling, and the test expected what only an upgrade from before 0.5.0 does.
 
@@ -42,6 +45,9 @@ The first kind of run is a black-box recorder with an oracle of its own, whose n
 | `d5e439c4` | 71001 | Recorder, with power cuts | Ended at its first fault, since the machine lacked `nft`. |
 | `d5e439c4` | 71002 | Recorder, with power cuts in a split, in the nightly job, of all nodes, and with an old disk | Failed 13,402 training rows, since the checker did not know `_unknown_entity`. It now lets that be true only where the score said so, and the same 156,104 calls pass. |
 | `d5e439c4` | 7101 | `local --governance`, with `KILL`, `KILL_ALL`, `SLOW_NODE` and `OVERLOAD` | Passed. The flood got 3,813 refusals. |
+| `a260a015` | 1 | `GovernanceRunTest`, beside a load average of 200 | Passed, but it does not judge availability. A frozen node paused writes for 21 s there. |
+| `58e5f855` | 7102 | `local --erasures`, wide, with `KILL`, `PAUSE`, `KILL_ALL`, `SPLIT`, `SLOW_NODE` and `OVERLOAD` | Passed, with 83,694 scores over several entities. Its flood was never refused, so it was no overload. |
+| `d0f488d9` | 71003 | Recorder, with power cuts in a split, in the nightly job, of all nodes, and with an old disk | Passed, 112,469 calls. The split took 80 s to heal on crowded cores. |
 
 ## Values, and the scripts of earlier bugs
 
@@ -53,6 +59,29 @@ The first kind of run is a black-box recorder with an oracle of its own, whose n
 | `9eca426e` | 1 | Decisions through `kill -9`: of all nodes, of a node that is starting, beside frozen peers and across a split, with inputs of up to 11 KB | Failed by my error, since it read only the first page of the log. |
 | `9eca426e` | 2 | The same | Passed: all 20,756 decisions were there once. |
 | `74ac1e6a` | 1 | `latest_per`, `slope` and months against a naive oracle, through corrections, patches and summaries | Passed |
+| `74ac1e6a` | 7200 to 7215 | The fuzzer of marks | Passed |
+| `74ac1e6a` | 7220 | The fuzzer of values, with wide rows | Ended in its set-up: its rows left out fields that it had not called optional. |
+| `74ac1e6a` | 7221 | The fuzzer of values, with imports, on three nodes | Passed, 46,457 values |
+| `58e5f855` | 7222, 7223 | The same with wide rows over 100 days, and with 100 windows | Passed, 448,413 values |
+| `58e5f855` | 7224 | The same with full tails | **Failed** 10 simulated values, by reading through an error of its oracle. It let a load hide an import where an earlier import had replaced that load, against [the rule](../docs/internals/storage.md#simulated-imports). The rows that it lacked fit those five hours in number. |
+| `58e5f855`, `c1bf624f` | 7224 | The same, the first with the oracle mended | Passed, but neither got as far as that step. |
+| `58e5f855` | 1 | Exports and their versions through loads, patches and reverts; `read_many`; 43 kinds of Arrow column | Passed |
+| `b2d697f7` | 7230 | The fuzzer of values | Stopped unjudged, when I saw that **no vector kernel runs without the optimising compiler.** So the runs above say nothing of those. |
+| `b2d697f7` | 7231 to 7234 | The same, with that compiler | Passed, but only 13,249 values on starved cores |
+| `b2d697f7` | 1 | Sums, extremes and variances around ±2^24, where the vector kernels end, in tails, spills and summaries; with that compiler | Passed, 20,250 values |
+| `d0f488d9` | 3 | The real connector in 21 shapes, and random transactions | The first two wrong values are gone. **Failed** three: the `DEFAULT`, and two in which one of two rows with one id is deleted. |
+| `d0f488d9` | 4 | Four stops and crashes of Connect amid updates of the same rows | Passed. A repeated change has the same `sequence`. |
+
+Earlier bugs have 221 scripts on real processes, of which three are about speed under overload and were left to others. The cores did not allow all the rest, and 134 have passed, on `9eca426e`, `b2d697f7` or `f81d8bc5`.
+Seventeen declare flattened feeds, and so needed a new set-up. Six of those now use `format: debezium`, and no longer accept a refusal. Ten run at level 5, and one dropped a line. All 17 pass, but that one first failed at level 5, where its rule does not apply.
+Under the new format, the real connector's 15 cases equal SQL, and only the stopped connector's is marked.
+
+| Script that failed | Why |
+|---|---|
+| The cost of ingest under another partitioner | At `9eca426e` it was 65 CPU-seconds for 20, which was known. |
+| An outage in slow time | It found the machine too slow to judge. |
+| A busy borrower, twice, and a pile of status calls | Their set-up could not score the busy borrower on starved cores. A rollback there took 9 s. |
+| Four with flattened feeds, before they were adapted | `apply` refused them, as it should. |
 
 ## A second reading of loosened tests
 
