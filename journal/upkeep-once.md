@@ -3,6 +3,7 @@
 **Problem.** `harrow` charged 93 µs a request for upkeep, of which 77 was the slope of a day's flushes, merges, checkpoints and summaries. The aim was 30 in all.
 **The aim is missed.** The daily slope is now 25, against 62 for the baseline on the same quiet machine, from one set-up each with 3,000 borrowers at `f632d1a3`.
 With spills, the backfill and decisions, those runs were charged 51 to 58. The last three changes below came after them.
+At `d0f488d9`, on a quiet machine again, three runs were charged 46: a slope of 29.6 from a new set-up, 6 to 9 for spills, and the rest for the backfill and decisions.
 
 All other figures are from a crowded machine, where like trials differ by a fifth. So they are mostly shares of one profile, not times.
 
@@ -72,7 +73,7 @@ The benchmark would have shown a small gain, since it leaves the network out.
 
 ## Late rows
 
-In those runs of 3,000 borrowers the rest of the upkeep rose from 17 µs to between 26 and 33, while the page cache fell from 640 bytes a borrower to 80. We did not find the cause for sure.
+In those runs of 3,000 borrowers the rest of the upkeep rose from 17 µs to between 26 and 33, while the page cache fell from 640 bytes a borrower to 80. We did not find the cause for sure, and at `d0f488d9` it was back at about 16.
 In a profile of a smaller run, a save's look-ups of late rows were 31% of all upkeep, and two thirds of that were faults on mapped pages. A smaller cache makes more of those.
 
 `experiments/upkeep-once/direct-probes.patch` makes them with direct reads. With 20,000 events a second on six nodes, the look-ups took 415 samples with it and 294 without, in one run each.

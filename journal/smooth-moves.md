@@ -1,0 +1,42 @@
+# Drains and splits under load
+
+**Problem.** Draining three of six nodes missed 41% of the requests, and a split raised the p99 from 4 ms to 148. The aim was no miss, and 15 ms.
+**Neither is shown to be met.** The last runs missed nothing, but they shared a crowded machine, on which even the calm p99 was over 15 ms.
+
+## What a new copy did
+
+| Found | Now |
+|---|---|
+| It was sent no checkpoints or summaries. So it built 30 days of them, and meanwhile answered from runs at three to four times the CPU. | A peer lends them with its files, as a split already did. |
+| If a peer's log reached back to the start, it replayed all of that, and flushed and merged every round again. | An empty copy that would replay over 4 MiB is offered the store. |
+| It replayed all since the peer's last save, at the rank of the stream. | The peer saves first, if that takes under 2 s. A learner that lags replays at the pace of [upkeep](governor.md). |
+| It wrote the files through the page cache, verified their SHA-256, and read them all again to scrub them. | Both sides go past the page cache, at that pace. Only files that were not just verified are scrubbed. |
+| Files came in pieces of 1 MiB, which the collector treats as huge objects. Marking took a twentieth of the nodes' CPU. | They come in pieces of 128 KiB, for the same 1.8 ns a byte. We did not show that this was why it marked. |
+
+Flushes are now paced too, until half of the memory's slack is gone. A shard's weekly audit was timed by the number of shards, so a split brought about half of them due. It now follows from the shard's id.
+
+## Runs
+
+Each is one run of `harrow` on six nodes, with 1,000 borrowers and eight days. No checked answer was wrong. The changes were not timed one by one.
+
+| Trouble | Build | Cores | Requests/s | Missed during it | p99 of each 5 s, ms: before; during | Took, s |
+|---|---|---|---|---|---|---|
+| Drain | Paced, with summaries sent, but still replaying the log | One a node, its own | 1,200 | 27% of the run | 14 to 32; up to 1,960 | 89 |
+| Drain | With all changes | Shared | 400 | None | 280 to 800; 30 to 350 | 48 |
+| Split | With all changes | Shared | 400 | None | 18 to 38; 72 to 194 | 47 |
+
+The first two rows differ in too much to be compared. The first also left little room on the three nodes that stayed.
+
+## Wrong guesses
+
+We took the drain for a matter of pacing the copying, and paced that first. The first run showed no copying to pace. Its profile had flushes, look-ups and reads of the log, because
+the cluster was young enough for its logs to hold all history. A real cluster's never do, but a benchmark's may.
+
+## What is left
+
+- Run `--scenario drain` and `--scenario split` on cores of their own.
+- In the split, the compilers took over a third of the nodes' CPU, and flushes and merges a twelfth. The nodes were not warm yet, so try `--warm` first.
+  After that, look at the children's empty caches, and at the three stores that apply each write until the parent closes.
+- `--scenario shared-disk` was not run, and nothing was done for it but pacing the nodes' own writes. All three copies wait for the same device there, so racing another can't help.
+  Only summaries in memory can, or a disk that puts reads first.
+- A paced copy is slower. While scores are late it may have to share 8 MB/s for each core with flushes and merges, and so may the repair of a lost copy.
