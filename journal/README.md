@@ -120,6 +120,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [flat-score](flat-score.md) | Where a score's evaluation goes, and why a second path was not kept |
 | | [logged-rows](logged-rows.md) | An event's cost from the reader to three tails |
 | | [upkeep-once](upkeep-once.md) | Doing upkeep once |
+| | [smooth-moves](smooth-moves.md) | Drains and splits under load |
 | | [gathering](gathering.md) | Scores that cross nodes |
 | | [stream-scale](stream-scale.md) | What a stream costs a node in a large cluster |
 | | [fourth-round](fourth-round.md) | What those gained together |

@@ -12,7 +12,8 @@ Each commit had a fresh set-up, which its three runs shared. No checked answer w
 | `d0f488d9` | Most of the speed work | 3,262; 3,554; 3,228 | 6.5; 6.3; 7.6 | Itself, with the options below |
 
 The cures cost about 5%, which is within the runs' spread. In the baseline's runs with a p99 of 17.9 and 54.0 ms, the host made the machine wait.
-The benchmark's limit on the page cache was mended twice between these commits, so the two sides did not count the decisions' spool alike.
+The baseline has no spool of decisions. At `07609e43` the spool competed for the page cache, and at `f632d1a3` a fault in the benchmark's limit starved that cache.
+Since then the spool's 8 to 12 MiB are locked and lie outside the limit. So part of the step to `d0f488d9` may be the benchmark's repair.
 
 At `d0f488d9` a request took 93 to 110 µs of scoring, 45 to 53 of sockets and reads, 46 of upkeep, 24 to 32 of compilers, 20 of applying, 19 of Kafka, 16 of peers and logs, and 7 of the registry.
 
