@@ -48,6 +48,7 @@ The first kind of run is a black-box recorder with an oracle of its own, whose n
 | `a260a015` | 1 | `GovernanceRunTest`, beside a load average of 200 | Passed, but it does not judge availability. A frozen node paused writes for 21 s there. |
 | `58e5f855` | 7102 | `local --erasures`, wide, with `KILL`, `PAUSE`, `KILL_ALL`, `SPLIT`, `SLOW_NODE` and `OVERLOAD` | Passed, with 83,694 scores over several entities. Its flood was never refused, so it was no overload. |
 | `d0f488d9` | 71003 | Recorder, with power cuts in a split, in the nightly job, of all nodes, and with an old disk | Passed, 112,469 calls. The split took 80 s to heal on crowded cores. |
+| `f81d8bc5` | 7103 | `local --archive --ranged`, wide, on four nodes, with empty, old and slow disks, a drain, and a killed broker; with the optimising compiler | **Failed** in its restore, by an error of the checker, and was stopped there. The workload had redefined a table after the restore point, so the new cluster rightly refused the old token until it was confirmed. The history before the restore passes. Still to do: `--archive` should await a restore point after the clients have stopped, as `--governance` does. |
 
 ## Values, and the scripts of earlier bugs
 
