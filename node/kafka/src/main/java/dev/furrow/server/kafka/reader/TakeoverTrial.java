@@ -52,6 +52,7 @@ public final class TakeoverTrial implements Destination {
 
   private long laggedAt;
   private boolean isSending;
+  private boolean hasSent;
 
   /** Waits for the shards and the broker. */
   TakeoverTrial(
@@ -84,13 +85,25 @@ public final class TakeoverTrial implements Destination {
     if (topic.own().stream().anyMatch(partition -> watermarks[partition] < oldestAllowed)
         || (reach.mustProveLink() && !reachesShards)) {
       laggedAt = System.nanoTime();
-      if (isSending && reach.mustProveLink()) {
-        reach.noteTrialFailed();
-      }
+    }
+    // A lag alone may be the brokers' doing, so only slow writes count against the link.
+    if (!reachesShards) {
+      failIfSent();
     }
     long steady = System.nanoTime() - laggedAt;
     isSending = reach.mustProveLink() && steady > STEADY_NANOS;
+    hasSent |= isSending;
     return steady > STEADY_NANOS + (isSending ? SENDING_NANOS : 0);
+  }
+
+  /**
+   * Call this too if the trial ends as its node is found slow, which its writes may have caused.
+   */
+  void failIfSent() {
+    if (hasSent && reach.mustProveLink()) {
+      reach.noteTrialFailed();
+    }
+    hasSent = false;
   }
 
   @Override

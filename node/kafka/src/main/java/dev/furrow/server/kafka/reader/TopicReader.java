@@ -232,6 +232,9 @@ public final class TopicReader {
       return session.next();
     } finally {
       floors.remove(session.progress());
+      if (destination instanceof TakeoverTrial trial && timeline.slowNodes().containsKey(self)) {
+        trial.failIfSent();
+      }
     }
   }
 
