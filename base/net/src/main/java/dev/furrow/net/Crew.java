@@ -50,6 +50,13 @@ public final class Crew implements EventExecutorChooserFactory {
       return crew.working < crew.size();
     }
 
+    /** A loop that is not at work and could help this one out, if there is any. */
+    public @Nullable EventLoop spare() {
+      int working = crew.working;
+      int spares = crew.size() - working;
+      return place < working && spares > 0 ? crew.loopAt(working + place % spares) : null;
+    }
+
     int place() {
       return place;
     }

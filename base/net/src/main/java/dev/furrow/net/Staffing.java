@@ -6,15 +6,15 @@ package dev.furrow.net;
  * do with fewer, and does so more rarely each time that it could not. See journal/one-pass.md.
  */
 final class Staffing {
-  /** Shares of its time for which a loop works. */
-  private static final double SATURATED = 0.95;
+  /** Shares of its time for which a loop works. A spare loop keeps a busy one's queue short. */
+  private static final double SATURATED = 0.97;
 
-  private static final double PRESSED = 0.85;
+  private static final double PRESSED = 0.93;
   private static final double BUSY = 0.65;
   static final double COMFORTABLE = 0.45;
 
   /** The share of one loop's time that doing without a loop may save. */
-  private static final double HOPED_SAVING = 0.4;
+  private static final double HOPED_SAVING = 0.55;
 
   /** The weight of the last review in what is usual. */
   private static final double SMOOTHING = 0.2;

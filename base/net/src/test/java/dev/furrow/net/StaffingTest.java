@@ -28,9 +28,9 @@ class StaffingTest {
 
   @Test
   void aSteadyLoadKeepsItsLoopsBetweenBusyAndPressed() {
-    assertThat(after(100, 1.2)).isEqualTo(2);
-    assertThat(after(100, 1.8)).isEqualTo(3);
-    assertThat(after(100, 2.7)).isEqualTo(4);
+    assertThat(after(100, 1.3)).isEqualTo(2);
+    assertThat(after(100, 1.95)).isEqualTo(3);
+    assertThat(after(100, 2.9)).isEqualTo(4);
     assertThat(after(100, 0)).isOne();
   }
 
@@ -43,10 +43,10 @@ class StaffingTest {
   @Test
   void aLoadThatOneLoopCarriedGoesBackToItAfterABurst() {
     after(100, 0);
-    assertThat(after(100, 0.75)).isOne();
+    assertThat(after(100, 0.88)).isOne();
     assertThat(after(10, 1.5)).isEqualTo(2);
 
-    assertThat(reviewsOnOneLoop(100, 0.75, 1.35)).isGreaterThan(80);
+    assertThat(reviewsOnOneLoop(100, 0.88, 1.35)).isGreaterThan(80);
   }
 
   @Test

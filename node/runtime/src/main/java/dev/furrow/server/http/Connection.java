@@ -319,7 +319,10 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
               exchange.wasFoundOld = mayBeOld || freezes.mayHaveHeld(exchange.startedAt);
               return exchange.wasFoundOld;
             });
-    return exchange.route().handler.handle(request);
+    Routes.Route route = exchange.route();
+    return route.runsOnLoop
+        ? LoopQueue.ofThisLoop().startAnywhere(pass.ticket(), () -> route.handler.handle(request))
+        : route.handler.handle(request);
   }
 
   private void end(Exchange exchange, @Nullable Response answer, @Nullable Throwable failure) {

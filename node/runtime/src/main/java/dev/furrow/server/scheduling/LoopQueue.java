@@ -1,12 +1,16 @@
 package dev.furrow.server.scheduling;
 
 import dev.furrow.net.Crew;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's requests. The loop reads all that its sockets have, and then works on them a
@@ -34,6 +38,8 @@ public final class LoopQueue {
   private final Door door = new Door(Governor.OF_PROCESS, System.nanoTime());
   private final FairQueue queue = door.queue;
   private final DiskWaits diskWaits = new DiskWaits(queue, System::nanoTime, this::after);
+  private final Relief relief = new Relief();
+  private final Crew.@Nullable Member member = Crew.Member.ofThisThread();
   private final Map<Account, Integer> refusals = new HashMap<>();
   private final Lately counting = new Lately(Duration.ofMillis(100).toNanos());
   private boolean working;
@@ -77,8 +83,24 @@ public final class LoopQueue {
     }
   }
 
+  /** Starts the work of a request that has its first turn: here, unless this loop is behind. */
+  public <T> CompletableFuture<T> startAnywhere(
+      Ticket ticket, Supplier<CompletableFuture<T>> work) {
+    if (member != null
+        && member.spare() instanceof EventLoop spare
+        && relief.passesOn(queue.length() + queue.underWay())) {
+      return CompletableFuture.completedFuture(work)
+          .thenComposeAsync(
+              Supplier::get, task -> spare.execute(() -> ofThisLoop().addAdmitted(ticket, task)))
+          .whenComplete((_, _) -> relief.noteReturn());
+    }
+    relief.noteKept();
+    return work.get();
+  }
+
   /** For a part or forward of a request that was admitted, and so is never refused. */
   public void addAdmitted(Ticket ticket, Runnable task) {
+    relief.noteKept();
     queue.addAdmitted(ticket, task, System.nanoTime());
     wake();
   }
@@ -179,6 +201,7 @@ public final class LoopQueue {
       long spent = System.nanoTime() - now;
       door.ran(job, now, now + spent);
       job.ticket().charge(spent);
+      relief.noteTurn(spent);
       now += spent;
     }
     return true;
@@ -188,11 +211,9 @@ public final class LoopQueue {
     CoreTimes before = times;
     times = CoreTimes.ofThisThread();
     reportedAt = now;
-    boolean hasReserves =
-        Crew.Member.ofThisThread() instanceof Crew.Member member && member.hasReserves();
     door.report(
         new CoreTimes(times.ran() - before.ran(), times.waited() - before.waited()),
-        hasReserves,
+        member != null && member.hasReserves(),
         now);
   }
 }
