@@ -27,6 +27,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [reasons](reasons.md) | Reasons for a score |
 | | [monitors](monitors.md) | Monitors |
 | | [debezium-envelope](debezium-envelope.md) | Reading Debezium's envelope |
+| | [unlogged-changes](unlogged-changes.md) | Changes that a database does not log |
 | | [flattened-feeds](flattened-feeds.md) | Retiring flattened change feeds |
 | Cluster | [timeline](timeline.md) | One Raft group as the clock, and a feed |
 | | [registry-state-machine](registry-state-machine.md) | A pure function, and a catalog that holds its own past |
@@ -643,3 +644,6 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1583](bugs/1583-dates-read-in-utc.md) | `getDate()` was UTC's under a source's zone, and the third last was the oldest |
 | [1584](bugs/1584-models-served-or-refused-wrongly.md) | XGBoost's `missing`, forests over 1, and refusals with the wrong advice |
 | [1585](bugs/1585-ordinary-files-and-calls.md) | Open-ended dates, empty parts, joined files, Feast's timestamps and tensors' shapes |
+| [1601](bugs/1601-twin-keeps-deleted-values.md) | Of two rows with one id, the deleted one's values stayed |
+| [1602](bugs/1602-date-beside-a-timestamp.md) | A date beside a timestamp rejected every change |
+| [1603](bugs/1603-forgotten-code-for-null.md) | A booster that was trained with `missing=0` was served with other scores |

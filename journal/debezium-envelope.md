@@ -18,9 +18,9 @@ The envelope has the old row, the new one and a position, so the question was wh
 **Two more wrong guesses,** which a tester (a model) found with the real connector:
 
 - That a row's lock keeps its changes in the order of their positions. PostgreSQL logs an insertion and only then waits for a rival, so SQL had 500 and we had 0. The order is now that of the previous commit, which Debezium gives in `sequence`.
-- That no two rows share an id. Under a deferrable key, renumbering inserts 12 before it deletes the old 12. Comparing `before` with the stored row would fail for equal instalments, so a stamp now counts its rows within one transaction. If the *newer* of two different rows is the one that goes, its values wrongly stay.
+- That no two rows share an id. Under a deferrable key, renumbering inserts 12 before it deletes the old 12. Comparing `before` with the stored row would fail for equal instalments, so a stamp now counts its rows within one transaction. [A digest](bugs/1601-twin-keeps-deleted-values.md) later told which of them goes.
 
-A third stands. Without whole rows in the log, a deletion's `before` has the columns' defaults, and with a constant default for the time it looks like a real row.
+A third was that a made-up `before` always shows. With a constant default for the time it looks like a real row, so [the heartbeat now reports](unlogged-changes.md) what the database logs.
 
 ## A truncation or snapshot
 

@@ -431,6 +431,24 @@ def test_a_form_that_has_forgotten_that_code_must_be_told_it(
     np.testing.assert_allclose(served(client, version, coded_rows, accept_refusals=True), own, atol=1e-5)
 
 
+@pytest.mark.parametrize("code", [0, 27.5, 255])
+@pytest.mark.parametrize("has_nulls", [False, True])
+def test_an_unusual_code_is_asked_about_too(client: furrow.Client, code: float, has_nulls: bool) -> None:
+    random = np.random.default_rng(1)
+    months = random.integers(1, 60, len(SAMPLE)).astype(float)
+    is_coded = random.random(len(SAMPLE)) < 0.3
+    rows = SAMPLE.assign(months=np.where(is_coded, code, months))
+    if has_nulls:
+        rows.loc[rows.index[0], "debt"] = np.nan
+    model = XGBClassifier(n_estimators=5, n_jobs=1, missing=code).fit(
+        rows, is_coded | (months < 10) ^ (code <= 0)
+    )
+    assert np.any(model.get_booster().inplace_predict(rows) != model.predict_proba(rows)[:, 1])
+
+    with pytest.raises(ValueError, match=f"months has {code}.*pass missing={code}"):
+        register(client, model.get_booster(), rows)
+
+
 def test_a_booster_that_split_on_such_a_number_needs_no_telling(client: furrow.Client) -> None:
     register(client, XGBClassifier(n_estimators=5, n_jobs=1).fit(CODED, LABELS).get_booster(), CODED)
 

@@ -10,6 +10,7 @@ from furrow._precision import require_opset
 
 _OPSET_WITH_EQUAL_FLOATS = 11
 _USUAL_CODE = re.compile(r"-1|-?9{2,}(\.9+)?|-9")
+_MOST_SUSPECTS = 5  # A column's commonest values. Each costs a prediction.
 
 
 def read_as_null(graph: Any, code: float) -> None:
@@ -35,31 +36,50 @@ def read_as_null(graph: Any, code: float) -> None:
 def require_no_lost_code(booster: Any, sample: pd.DataFrame) -> None:
     """A booster, and a model that was saved, no longer know their code.
 
-    A sample shows that there may have been one: a column ends in a usual code, and no tree ever split
-    that from the column's other values, as none can if it never saw it.
+    So this asks about each number of the sample that may have been one, unless the trees show that
+    they saw it, or the scores are the same either way.
     """
     rows = sample.astype(np.float32)
-    splits = booster.trees_to_dataframe()
+    splits = booster.trees_to_dataframe().query("Feature != 'Leaf'")
+    splits = splits.assign(Split=splits["Split"].astype(np.float32), left=splits["Missing"] == splits["Yes"])
+    seen = set(splits["Split"])  # A histogram is cut at values that it has.
+    suspects: dict[float, object] = {}
     for place, (name, column) in enumerate(rows.items()):
+        own = splits[splits["Feature"] == (name if booster.feature_names else f"f{place}")]
         values = np.unique(column.dropna())
         if len(values) < 2:
             continue
-        own = splits["Feature"] == (name if booster.feature_names else f"f{place}")
-        thresholds = splits["Split"][own].to_numpy(np.float32)
-        for code, (low, high) in ((values[0], values[:2]), (values[-1], values[-2:])):
-            spelt = np.format_float_positional(code, trim="-")
-            if (
-                _USUAL_CODE.fullmatch(spelt)
-                and not np.any((thresholds > low) & (thresholds <= high))
-                and _stands_apart(values, low, high)
-                and np.any(
-                    booster.inplace_predict(rows) != booster.inplace_predict(rows, missing=float(code))
-                )
-            ):
-                raise ValueError(
-                    f"the column {name} has {spelt}, and a booster or a saved model does not say whether it"
-                    f" was trained with missing={spelt}; pass missing={spelt} if so, or else missing=np.nan"
-                )
+        # Unless the nulls went that way, the end's side of such a split had real values.
+        if np.any((own["Split"] > values[0]) & (own["Split"] <= values[1]) & ~own["left"]):
+            seen.add(values[0])
+        if np.any((own["Split"] > values[-2]) & (own["Split"] <= values[-1]) & own["left"]):
+            seen.add(values[-1])
+        # Nulls go right, unless training had some in that column.
+        lacks_its_nulls = own["left"].any() and not column.isna().any()
+        suspects.update(dict.fromkeys(_suspects(column, values, lacks_its_nulls), name))
+    scores = booster.inplace_predict(rows)
+    for code, name in suspects.items():
+        if code not in seen and np.any(scores != booster.inplace_predict(rows, missing=float(code))):
+            spelt = _spell(code)
+            raise ValueError(
+                f"the column {name} has {spelt}, and a booster or a saved model does not say whether it"
+                f" was trained with missing={spelt}; pass missing={spelt} if so, or else missing=np.nan"
+            )
+
+
+def _suspects(column: pd.Series, values: np.ndarray, lacks_its_nulls: bool) -> list[float]:
+    counts = column.value_counts()
+    repeated = counts.index[counts > 1].to_numpy(np.float32)
+    ends = [
+        end
+        for end, (low, high) in ((values[0], values[:2]), (values[-1], values[-2:]))
+        if (end in repeated or _USUAL_CODE.fullmatch(_spell(end))) and _stands_apart(values, low, high)
+    ]
+    return [*ends, *values[values == 0], *(repeated[:_MOST_SUSPECTS] if lacks_its_nulls else ())]
+
+
+def _spell(value: float) -> str:
+    return np.format_float_positional(np.float32(value), trim="-")
 
 
 def _stands_apart(values: np.ndarray, low: float, high: float) -> bool:

@@ -48,7 +48,7 @@ final class MirrorRules {
     }
     if (old != null) {
       plan.requireSame(table.name(), "id", old.viewId(), connector.viewId());
-      return declared.with(connector.with(old.since(), old.hasSwept(), old.formerTopicId()));
+      return declared.with(connector.with(old.since(), old.sweptAt(), old.formerTopicId()));
     }
     if (!deliberation.since(Level.V0_6)) {
       plan.conflicts(
@@ -65,8 +65,7 @@ final class MirrorRules {
     Partitions formerTopic =
         before == null ? null : deliberation.catalog.findPartitions(before.id());
     return declared.with(
-        connector.with(
-            deliberation.time, false, formerTopic == null ? null : formerTopic.topicId()));
+        connector.with(deliberation.time, 0, formerTopic == null ? null : formerTopic.topicId()));
   }
 
   /** Its earlier rows count until a snapshot has replaced them, and may be any mix meanwhile. */
@@ -90,8 +89,9 @@ final class MirrorRules {
   static Result report(Deliberation deliberation, Command.ReportSwept command) {
     Table table = deliberation.catalog.table(command.tableId());
     if (table.connector() instanceof Connector connector) {
-      if (!connector.hasSwept()) {
-        Connector whole = connector.with(connector.since(), true, connector.formerTopicId());
+      if (command.resetAt() > connector.sweptAt()) {
+        Connector whole =
+            connector.with(connector.since(), command.resetAt(), connector.formerTopicId());
         deliberation.change(
             new Change.PutTable(table.withStream(requireNonNull(table.stream()).with(whole))));
       }

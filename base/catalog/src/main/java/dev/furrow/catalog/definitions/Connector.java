@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param heartbeats the topic of the changes that its {@code heartbeat.action.query} makes
  * @param viewId the column that tells a view's rows apart; null for a source
  * @param since when the table became a mirror
- * @param hasSwept whether every shard has swept a snapshot or truncation
+ * @param sweptAt when the last snapshot or truncation that every shard has swept began, by the
+ *     connector's clock, or else 0
  * @param formerTopicId that of the topic which it read before, if any
  */
 public record Connector(
@@ -21,11 +22,15 @@ public record Connector(
     String notifications,
     @Nullable String viewId,
     @Micros long since,
-    boolean hasSwept,
+    long sweptAt,
     @Nullable String formerTopicId) {
-  public Connector with(long mirrorSince, boolean isSwept, @Nullable String topicIdBefore) {
+  public Connector with(long mirrorSince, long resetAt, @Nullable String topicIdBefore) {
     return new Connector(
-        name, table, heartbeats, notifications, viewId, mirrorSince, isSwept, topicIdBefore);
+        name, table, heartbeats, notifications, viewId, mirrorSince, resetAt, topicIdBefore);
+  }
+
+  public boolean hasSwept() {
+    return sweptAt != 0;
   }
 
   /** Whether a full name such as {@code shop.public.payments} is that of its table. */

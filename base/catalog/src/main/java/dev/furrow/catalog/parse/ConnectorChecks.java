@@ -16,6 +16,8 @@ import java.util.function.Predicate;
 final class ConnectorChecks {
   private static final String JSON_CONVERTER = "org.apache.kafka.connect.json.JsonConverter";
 
+  private static final String DEFAULT_PUBLICATION = "dbz_publication";
+
   /** With these, a heartbeat or two may be late before scores are refused. */
   private static final int LONGEST_HEARTBEAT_MILLIS = 2_000;
 
@@ -88,18 +90,34 @@ final class ConnectorChecks {
             millis.matches("[1-9]\\d{0,3}") && Integer.parseInt(millis) <= LONGEST_HEARTBEAT_MILLIS,
         "1000",
         "a stopped connector looks like an idle table");
-    expect(
-        "heartbeat.action.query",
-        query -> !query.isEmpty(),
-        value("connector.class").matches(".*(mysql|mariadb|oracle|sqlserver).*")
-            ? "UPDATE heartbeat SET beats = beats + 1"
-            : "SELECT pg_logical_emit_message(true, 'heartbeat', '')",
-        "a connector that is behind its database looks like an idle table");
+    if (value("connector.class").matches(".*(mysql|mariadb|oracle|sqlserver).*")) {
+      expect(
+          "heartbeat.action.query",
+          query -> !query.isEmpty(),
+          "UPDATE heartbeat SET beats = beats + 1",
+          "a connector that is behind its database looks like an idle table");
+    } else {
+      heartbeatsReport();
+    }
     expect(
         "notification.enabled.channels",
         channels -> items(channels).contains("sink"),
         "sink",
         "the rows that a snapshot no longer has are kept");
+  }
+
+  private void heartbeatsReport() {
+    String publication =
+        connector.optional("publication.name").map(Element::text).orElse("").strip();
+    boolean isDefault = publication.isEmpty() || publication.equals(DEFAULT_PUBLICATION);
+    String named =
+        "furrow.heartbeat('%.100s')".formatted(isDefault ? DEFAULT_PUBLICATION : publication);
+    String call = isDefault ? "furrow.heartbeat()" : named;
+    expect(
+        "heartbeat.action.query",
+        query -> query.contains(call.toLowerCase(Locale.ROOT)) || query.contains(named),
+        "SELECT " + call,
+        "neither a connector's lag nor an unlogged change shows (deploy/postgres-heartbeat.sql has that function)");
   }
 
   private void valuesAreKept(Format encoding) {
@@ -112,6 +130,11 @@ final class ConnectorChecks {
         mode -> !mode.equals("connect"),
         "adaptive",
         "times lose their microseconds");
+    expect(
+        "time.precision.mode",
+        mode -> !mode.equals("isostring"),
+        "adaptive",
+        "a time without a zone passes for one in UTC");
     forbid("post.processors", "a change may arrive with other values than it had");
     if (encoding == Format.JSON) {
       require("value.converter", JSON_CONVERTER, "the worker chooses, or records are not JSON");

@@ -72,7 +72,7 @@ final class ConnectorParser {
                                 .formatted(name)))),
         table.optional("features").isPresent() ? viewIdOf(table) : null,
         Times.NEVER,
-        false,
+        0,
         null);
   }
 
@@ -97,7 +97,7 @@ final class ConnectorParser {
 
   private static String messagesOf(Element settings, String name) {
     Element query = settings.required("heartbeat.action.query");
-    if (!query.text().toLowerCase(Locale.ROOT).contains("pg_logical_emit_message")) {
+    if (!query.text().toLowerCase(Locale.ROOT).contains("furrow.heartbeat(")) {
       throw query.error(
           "name the topic of the table that this changes, as in `heartbeat_topic: %s.shop.heartbeat` under `kafka`"
               .formatted(name));

@@ -21,7 +21,7 @@ class ConnectorChecksTest {
     settings.put("notification.sink.topic.name", "db.notifications");
     settings.put("notification.enabled.channels", "log, sink");
     settings.put("heartbeat.interval.ms", "1000");
-    settings.put("heartbeat.action.query", "SELECT pg_logical_emit_message(true, user, user)");
+    settings.put("heartbeat.action.query", "SELECT furrow.heartbeat()");
     settings.put("skipped.operations", "none");
     settings.put("event.converting.failure.handling.mode", "FAIL");
     settings.put("decimal.handling.mode", "string");
@@ -47,7 +47,7 @@ class ConnectorChecksTest {
           heartbeat.interval.ms                     | 0              | set `heartbeat.interval.ms: 1000`
           heartbeat.interval.ms                     | 10000000000000 | set `heartbeat.interval.ms: 1000`
           heartbeat.interval.ms                     | 2001           | set `heartbeat.interval.ms: 1000`
-          heartbeat.action.query                    | UPDATE b SET n | heartbeat.action.query: name the topic of the table that this changes
+          heartbeat.action.query                    | UPDATE b SET n | set `heartbeat.action.query: SELECT furrow.heartbeat()`
           notification.enabled.channels             | log            | set `notification.enabled.channels: sink`
           value.converter.replace.null.with.default | true           | set `value.converter.replace.null.with.default: false`
           decimal.handling.mode                     | double         | set `decimal.handling.mode: string`
@@ -60,6 +60,7 @@ class ConnectorChecksTest {
           snapshot.mode                             | initial_only   | set `snapshot.mode: initial`
           snapshot.select.statement.overrides       | public.loans   | remove `snapshot.select.statement.overrides`
           time.precision.mode                       | connect        | set `time.precision.mode: adaptive`
+          time.precision.mode                       | isostring      | set `time.precision.mode: adaptive`
           post.processors                           | reselect       | remove `post.processors`
           transforms                                | filter         | take `filter` out of `transforms`
           """)
@@ -76,12 +77,21 @@ class ConnectorChecksTest {
         .hasMessageContainingAll(
             "skipped.operations: none",
             "heartbeat.interval.ms: 1000",
-            "heartbeat.action.query: SELECT pg_logical_emit_message(true,",
+            "heartbeat.action.query: SELECT furrow.heartbeat()",
             "notification.enabled.channels: sink",
             "event.converting.failure.handling.mode: fail",
             "value.converter: org.apache.kafka.connect.json.JsonConverter",
             "value.converter.replace.null.with.default: false",
             "decimal.handling.mode: string");
+  }
+
+  @Test
+  void aHeartbeatIsOfItsConnectorsPublicationOrHasATopic() {
+    settings.put("publication.name", "cards");
+    assertThatThrownBy(() -> parse("json")).hasMessageContaining("furrow.heartbeat('cards')");
+    settings.put("connector.class", "io.debezium.connector.mysql.MySqlConnector");
+    settings.put("heartbeat.action.query", "UPDATE b SET n");
+    assertThatThrownBy(() -> parse("json")).hasMessageContaining("name the topic of the table");
   }
 
   @Test

@@ -15,6 +15,8 @@ import java.util.function.IntToLongFunction;
  * @param madeAt of a change, when the database made it. Of a {@link Kind#SNAPSHOT}, when it ended,
  *     or {@link Times#NEVER}.
  * @param high with the next two, the position in the database's log as one unsigned number
+ * @param digest what the change adds to the sum of the {@linkplain Row#digest digests} of the rows
+ *     that have its entity, time and id
  */
 public record ChangeStamp(
     Kind kind,
@@ -24,7 +26,8 @@ public record ChangeStamp(
     long madeAt,
     long high,
     long middle,
-    long low) {
+    long low,
+    long digest) {
   /** Their order is stored. */
   public enum Kind {
     /** An insertion, update or deletion, unless it is an {@link #INSERTION}. */
@@ -41,7 +44,7 @@ public record ChangeStamp(
     SWEEP,
     /** Says that the shard has had those for all rows, after the reset that was sent then. */
     SWEPT,
-    /** One of PostgreSQL's, which may come while another row still has its id. */
+    /** A row of PostgreSQL's that is new at its place, where another may still have its id. */
     INSERTION;
 
     /** Whether it has a place in the database's log. */
@@ -53,7 +56,7 @@ public record ChangeStamp(
   public static final int OUT_OF_TURN = -1;
 
   /** How many numbers it is stored as. */
-  public static final int CELLS = 7;
+  public static final int CELLS = 8;
 
   /** Under which a shard gets and keeps what is about its whole table. */
   public static final EntityKey WHOLE_TABLE = EntityKey.of(Long.MIN_VALUE);
@@ -70,7 +73,7 @@ public record ChangeStamp(
 
   /** One that has no place in the database's log. */
   public static ChangeStamp unlogged(Kind kind, boolean isOfView, long sentAt, long madeAt) {
-    return new ChangeStamp(kind, isOfView, OUT_OF_TURN, sentAt, madeAt, 0, 0, 0);
+    return new ChangeStamp(kind, isOfView, OUT_OF_TURN, sentAt, madeAt, 0, 0, 0, 0);
   }
 
   /** The reverse of {@link #cells}. */
@@ -87,18 +90,24 @@ public record ChangeStamp(
         cell.applyAsLong(3),
         cell.applyAsLong(4),
         cell.applyAsLong(5),
-        cell.applyAsLong(6));
+        cell.applyAsLong(6),
+        cell.applyAsLong(7));
   }
 
   @SuppressWarnings("EnumOrdinal") // Kind promises its order.
   public long[] cells() {
     return new long[] {
-      kind.ordinal() << 1 | (isOfView ? 1 : 0), partition, sentAt, madeAt, high, middle, low
+      kind.ordinal() << 1 | (isOfView ? 1 : 0), partition, sentAt, madeAt, high, middle, low, digest
     };
   }
 
   public ChangeStamp inTurnOf(int itsPartition) {
-    return new ChangeStamp(kind, isOfView, itsPartition, sentAt, madeAt, high, middle, low);
+    return new ChangeStamp(kind, isOfView, itsPartition, sentAt, madeAt, high, middle, low, digest);
+  }
+
+  public ChangeStamp with(Kind itsKind, long itsDigest) {
+    return new ChangeStamp(
+        itsKind, isOfView, partition, sentAt, madeAt, high, middle, low, itsDigest);
   }
 
   /** Whether every shard gets it. */

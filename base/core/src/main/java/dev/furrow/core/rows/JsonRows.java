@@ -3,7 +3,9 @@ package dev.furrow.core.rows;
 import dev.furrow.core.FlatJson;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
+import java.time.DateTimeException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,10 +13,14 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -62,9 +68,13 @@ public final class JsonRows {
   /** By field. */
   private final BitSet namedByRow = new BitSet();
 
+  /** Per cell, what takes its whole numbers, if the record's schema says what they count. */
+  private final @Nullable LongConsumer[] typed;
+
   private int checkedRows;
 
   private long rowsBegun;
+  private boolean hasTypedNumbers;
 
   public JsonRows(RowReader reader) {
     this.reader = reader;
@@ -79,9 +89,16 @@ public final class JsonRows {
         members.stream().flatMap(member -> Stream.ofNullable(member.cell())).toArray(Cell[]::new);
     objects = members.stream().filter(member -> member.cell() == null).toArray(RecordMember[]::new);
     givenIn = new long[names.size()];
+    typed = new LongConsumer[cells.length];
     fieldOfCell = Stream.of(cells).mapToInt(reader::fieldOf).toArray();
     matcher = FACTORY.constructNameMatcher(names.stream().map(Named::fromString).toList(), false);
     flat = new FlatJson(names);
+  }
+
+  /** From now on, a cell's whole numbers go to what {@code meaning} gives for it, if anything. */
+  public void typeNumbers(Function<Cell, @Nullable LongConsumer> meaning) {
+    Arrays.setAll(typed, index -> meaning.apply(cells[index]));
+    hasTypedNumbers = Stream.of(typed).anyMatch(Objects::nonNull);
   }
 
   /** Reads JSON Lines or an array of objects. An error names the row, counting from 1. */
@@ -223,7 +240,7 @@ public final class JsonRows {
 
   /** Reads exactly one object, such as a Kafka record or a line of a file. */
   public Row readOne(byte[] json, int offset, int length) {
-    if (objects.length > 0 || !flat.split(json, offset, length)) {
+    if (objects.length > 0 || hasTypedNumbers || !flat.split(json, offset, length)) {
       return readAny(json, offset, length);
     }
     fillFlat();
@@ -316,7 +333,7 @@ public final class JsonRows {
         givenIn[index] = rowsBegun;
         if (index < cells.length) {
           noteNamed(index);
-          fill(cells[index], parser);
+          fill(cells[index], typed[index], parser);
         } else {
           readNested(objects[index - cells.length], parser);
         }
@@ -372,8 +389,17 @@ public final class JsonRows {
 
   /** Gives a cell the value of the member whose name the parser is at. */
   public static void fill(Cell cell, JsonParser parser) {
+    fill(cell, null, parser);
+  }
+
+  private static void fill(Cell cell, @Nullable LongConsumer typed, JsonParser parser) {
     try {
-      switch (parser.nextToken()) {
+      JsonToken token = parser.nextToken();
+      if (typed != null && token == JsonToken.VALUE_NUMBER_INT) {
+        fillTyped(cell, typed, parser.getLongValue());
+        return;
+      }
+      switch (token) {
         case VALUE_STRING ->
             cell.text(
                 parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
@@ -388,6 +414,14 @@ public final class JsonRows {
       }
     } catch (JacksonException e) {
       throw cell.refusal(malformed(e).getMessage());
+    }
+  }
+
+  private static void fillTyped(Cell cell, LongConsumer typed, long count) {
+    try {
+      typed.accept(count);
+    } catch (DateTimeException | ArithmeticException e) {
+      throw cell.refusal("is outside the years 1 to 9999");
     }
   }
 

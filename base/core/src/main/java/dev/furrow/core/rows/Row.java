@@ -2,10 +2,12 @@ package dev.furrow.core.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +153,25 @@ public final class Row {
   public Row stamp(ChangeStamp place) {
     stamp = place;
     return this;
+  }
+
+  public ChangeStamp stamp() {
+    return Objects.requireNonNull(stamp);
+  }
+
+  /**
+   * A hash of its fields, which a null field leaves alone. Every copy of a shard must agree on it.
+   */
+  public long digest() {
+    long sum = 0;
+    for (int field = 0; field < present.length; field++) {
+      if (present[field]) {
+        Text text = texts[field];
+        long spelt = EntityKey.hash(text.bytes, text.offset, text.length);
+        sum += Hashing.xxh3_64().hashLongLongLongToLong(field, values[field], spelt);
+      }
+    }
+    return sum;
   }
 
   /** Whether no field holds anything but null, 0 or an empty text. */

@@ -257,6 +257,19 @@ public final class RowBatch {
   }
 
   /** A value as JSON shows it. Allocates. */
+  /** A row's fields alone. */
+  public Row valuesOf(int row) {
+    Row values = new Row(fieldCount());
+    for (int field = 0; field < fieldCount(); field++) {
+      if (!isNull(field, row) && columns[field].textual) {
+        values.setString(field, texts(field).string(row));
+      } else if (!isNull(field, row)) {
+        values.set(field, value(field, row));
+      }
+    }
+    return values;
+  }
+
   public @Nullable Object boxed(int field, int row) {
     if (isNull(field, row)) {
       return null;

@@ -22,8 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -31,7 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds what a mirror has at one entity and time. Every copy finds the same. */
 public final class MirrorNotes {
-  /** The last that the feed has said of a row. */
+  /**
+   * The last that the feed has said of a row.
+   *
+   * @param stamp while several rows share the id, it has the sum of their digests, and otherwise 0
+   */
   public record Standing(ChangeStamp stamp, int rows) {
     public static final List<FieldType> TYPES =
         Collections.nCopies(ChangeStamp.CELLS + 1, FieldType.LONG);
@@ -54,6 +58,10 @@ public final class MirrorNotes {
       }
       boolean joins = change.kind() == ChangeStamp.Kind.INSERTION && change.followsInTurn(stamp);
       return new Standing(change, joins ? sharing + 1 : Math.max(1, sharing));
+    }
+
+    public Standing withDigest(long sum) {
+      return new Standing(stamp.with(stamp.kind(), sum), rows);
     }
 
     /** Whether the database has the row, as far as is known since a reset. */
@@ -85,17 +93,24 @@ public final class MirrorNotes {
   /** By id. The caller may change the map. */
   public NavigableMap<RowId, Standing> standings(EntityKey entity, long time) {
     NavigableMap<RowId, Standing> found = new TreeMap<>();
-    visitNewest(
+    visit(
         table.companion(Companion.STAMPS),
         entity,
         time,
-        RowId::of,
-        (id, note) -> {
-          IntToLongFunction cell = field -> note.block().value(field, note.row());
-          found.put(
-              id, new Standing(ChangeStamp.of(cell), (int) cell.applyAsLong(ChangeStamp.CELLS)));
+        notes -> {
+          Map<RowId, Version> newest = new HashMap<>();
+          for (Version note : notes) {
+            RowId id = RowId.of(note.block().columns(), note.row());
+            newest.merge(id, note, BinaryOperator.maxBy(Version.BY_STRENGTH));
+          }
+          newest.forEach((id, note) -> found.put(id, standingIn(note)));
         });
     return found;
+  }
+
+  private static Standing standingIn(Version note) {
+    IntToLongFunction cell = field -> note.block().value(field, note.row());
+    return new Standing(ChangeStamp.of(cell), (int) cell.applyAsLong(ChangeStamp.CELLS));
   }
 
   /**
@@ -134,23 +149,35 @@ public final class MirrorNotes {
     return HashCommon.murmurHash3(~id.hash()) >>> 2;
   }
 
-  /** The values that a view last stored for an id; null if a retention has taken them. */
+  /** The last stored values of an id that pass a test; null if a retention has taken them. */
   public @Nullable Row valuesOf(
-      EntityKey entity, long time, RowId id, List<FieldType> types, NulledKeys nulled) {
+      EntityKey entity,
+      long time,
+      RowId id,
+      boolean isView,
+      List<FieldType> types,
+      NulledKeys nulled,
+      Predicate<Row> test) {
     List<Row> found = new ArrayList<>();
-    visitNewest(
+    visit(
         table,
         entity,
         time,
-        (rows, row) ->
-            rows.isPresent(Columns.AVAILABLE, row)
-                && rows.cell(Columns.AVAILABLE, row) == linkOf(id),
-        (isIts, version) -> {
-          if (isIts) {
-            found.add(copy(version, types, nulled));
-          }
-        });
+        versions ->
+            versions.stream()
+                .filter(version -> isOf(id, isView, version.block().columns(), version.row()))
+                .sorted(Version.BY_STRENGTH.reversed())
+                .map(version -> copy(version, types, nulled))
+                .filter(test)
+                .limit(1)
+                .forEach(found::add));
     return found.isEmpty() ? null : found.getFirst();
+  }
+
+  private static boolean isOf(RowId id, boolean isView, Columns rows, int row) {
+    return isView
+        ? rows.isPresent(Columns.AVAILABLE, row) && rows.cell(Columns.AVAILABLE, row) == linkOf(id)
+        : !rows.isRetraction(row) && RowId.of(rows, row).equals(id);
   }
 
   /** Without the erased keys, which only some copies may have purged from it yet. */
@@ -183,19 +210,11 @@ public final class MirrorNotes {
     return row;
   }
 
-  private interface Grouping<T> {
-    T of(Columns rows, int row);
-  }
-
-  /** Visits the newest streamed version of each group. */
-  private <T> void visitNewest(
-      StoreTable source,
-      EntityKey entity,
-      long time,
-      Grouping<T> grouping,
-      BiConsumer<T, Version> visitor) {
+  /** The streamed versions are valid only within the visit. */
+  private void visit(
+      StoreTable source, EntityKey entity, long time, Consumer<List<Version>> visitor) {
     long erasedAt = table.erased().erasedAt(entity, now);
-    Map<T, Version> newest = new HashMap<>();
+    List<Version> versions = new ArrayList<>();
     try (StoreTable.Pinned pinned =
         source.pin(health, part -> part.isStreamed() && part.overlaps(time, time + 1))) {
       blocks.reset(source.dictionaries(), time, time + 1);
@@ -206,14 +225,11 @@ public final class MirrorNotes {
         for (int row = block.firstRowFrom(time); row < end; row++) {
           Version version = Version.of(block, row, 0);
           if (version.loggedAt() <= now && !ErasedRows.covers(erasedAt, time, version.loggedAt())) {
-            newest.merge(
-                grouping.of(block.columns(), row),
-                version,
-                BinaryOperator.maxBy(Version.BY_STRENGTH));
+            versions.add(version);
           }
         }
       }
-      newest.forEach(visitor);
+      visitor.accept(versions);
     }
   }
 }

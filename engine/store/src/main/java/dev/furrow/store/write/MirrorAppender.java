@@ -19,11 +19,13 @@ import dev.furrow.store.read.NulledKeyFinder;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.StoreTable;
 import dev.furrow.store.table.Tables;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,18 @@ final class MirrorAppender {
 
   /** The database's rows at one place. */
   private record Rivalry(
-      NavigableMap<RowId, Standing> standings, Map<RowId, Integer> rowsOfThisWrite) {}
+      NavigableMap<RowId, Standing> standings, Map<RowId, List<Written>> written) {
+    List<Written> writtenOf(RowId id) {
+      return written.getOrDefault(id, List.of());
+    }
+  }
+
+  /**
+   * A version that this write stores for one of its rows.
+   *
+   * @param values null if they are that row's own
+   */
+  private record Written(int row, @Nullable Row values) {}
 
   private final Tables tables;
   private final StoreTable table;
@@ -107,6 +120,8 @@ final class MirrorAppender {
     ChangeStamp stamp = rows.stamp(row);
     boolean isThere = !rows.isRetraction(row);
     Standing next = new Standing(stamp, isThere ? 1 : 0);
+    // That of the rows which have the id afterwards, if several have it before or afterwards.
+    Long digest = null;
     if (here.standings.get(id) instanceof Standing last
         && (reset == null || !last.stamp().precedes(reset))) {
       if (!stamp.replaces(last.stamp(), isThere)) {
@@ -117,21 +132,70 @@ final class MirrorAppender {
         stamp = last.stamp();
       }
       next = last.after(stamp, !isThere);
+      if (stamp.repeats(last.stamp())) {
+        digest = last.rows() > 1 ? last.stamp().digest() : null;
+      } else if (last.rows() > 1 && stamp.continues(last.stamp())) {
+        digest = last.stamp().digest() + stamp.digest();
+      } else if (next.rows() > 1) {
+        digest =
+            stamp.digest() + (find(row, here, id, _ -> true) instanceof Row had ? had.digest() : 0);
+      }
     }
-    note(row, here, id, next);
-    if (next.isThere() != isThere) {
-      return; // It was the other row of this id that went.
-    }
-    if (!stamp.isOfView()) {
-      kept.add(rows, row);
-      return;
-    }
+    note(row, here, id, next.withDigest(digest != null && next.rows() > 1 ? digest : 0));
     if (isThere) {
-      // Even one that is not served now, since it will be if the other goes.
-      here.rowsOfThisWrite.put(id, row);
-      keepInView(row, id);
+      // In a view, even one that is not served now, since it will be if the other goes.
+      write(here, id, new Written(row, null));
+    } else if (!next.isThere()) {
+      if (stamp.isOfView()) {
+        lastChanges.put(placeOf(row), row);
+      } else {
+        kept.add(rows, row);
+      }
+    } else if (next.rows() == 1 && digest != null) {
+      long survivor = digest;
+      // No match means that the older row went, and had been stored without some field or key.
+      if (find(row, here, id, values -> values.digest() == survivor) instanceof Row values) {
+        write(here, id, new Written(row, values));
+      }
     }
-    lastChanges.put(placeOf(row), row);
+  }
+
+  private void write(Rivalry here, RowId id, Written version) {
+    here.written.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(version);
+    keep(id, version);
+    if (rows.stamp(version.row).isOfView()) {
+      lastChanges.put(placeOf(version.row), version.row);
+    }
+  }
+
+  private void keep(RowId id, Written version) {
+    boolean isOfView = rows.stamp(version.row).isOfView();
+    if (version.values != null) {
+      Row values = at(version.row, version.values);
+      kept.add(isOfView ? values.availableAt(MirrorNotes.linkOf(id)) : id.giveTo(values));
+    } else if (isOfView) {
+      kept.addWithoutId(rows, version.row, MirrorNotes.linkOf(id));
+    } else {
+      kept.add(rows, version.row);
+    }
+  }
+
+  /** The last values of an id that pass a test, in this write or before it. */
+  private @Nullable Row find(int row, Rivalry here, RowId id, Predicate<Row> test) {
+    for (Written version : here.writtenOf(id).reversed()) {
+      Row values = version.values == null ? rows.valuesOf(version.row) : version.values;
+      if (test.test(values)) {
+        return values;
+      }
+    }
+    return stored.valuesOf(
+        rows.entity(row),
+        rows.eventTime(row),
+        id,
+        rows.stamp(row).isOfView(),
+        rows.types(),
+        nulledAt(row),
+        test);
   }
 
   private void sweep(int row, Rivalry here, ChangeStamp reset) {
@@ -156,14 +220,12 @@ final class MirrorAppender {
   /** Stores once more the row that a view has in a place now, or else a retraction. */
   private void keepServed(int row, Rivalry here) {
     RowId id = served(here);
-    if (id != null && here.rowsOfThisWrite.get(id) instanceof Integer earlier) {
-      if (earlier != row) {
-        keepInView(earlier, id);
+    if (id != null && !here.writtenOf(id).isEmpty()) {
+      if (here.writtenOf(id).getLast().row != row) {
+        keep(id, here.writtenOf(id).getLast());
       }
-    } else if (id != null
-        && stored.valuesOf(rows.entity(row), rows.eventTime(row), id, rows.types(), nulledAt(row))
-            instanceof Row values) {
-      kept.add(at(row, values).availableAt(MirrorNotes.linkOf(id)));
+    } else if (id != null && find(row, here, id, _ -> true) instanceof Row values) {
+      keep(id, new Written(row, values));
     } else {
       kept.add(at(row, new Row(0)).retract());
     }
@@ -188,10 +250,6 @@ final class MirrorAppender {
       }
     }
     return null;
-  }
-
-  private void keepInView(int row, RowId id) {
-    kept.addWithoutId(rows, row, MirrorNotes.linkOf(id));
   }
 
   private Place placeOf(int row) {

@@ -4,6 +4,9 @@ import static dev.furrow.acceptance.debezium.Pipeline.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.acceptance.TestCluster;
+import dev.furrow.client.ReadRequest;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Json;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
 import java.util.EnumMap;
@@ -32,6 +35,13 @@ class DebeziumChangesTest {
 
   private static final String CONNECTOR = "db";
 
+  private static final String DEFERRED =
+      "ALTER TABLE @ DROP CONSTRAINT own_key, ADD PRIMARY KEY (id) INITIALLY DEFERRED; BEGIN;";
+
+  /** Leaves a transaction open, in which two rows have payment 1's entity, time and id. */
+  private static final String TWINS =
+      DEFERRED + "INSERT INTO @ SELECT id, borrower, at, 7 FROM @ WHERE id = 1;";
+
   /** Each has a table of its own. */
   enum Change {
     INSERT("INSERT INTO @ VALUES (4, 3, now() - interval '1 day', 7)"),
@@ -42,9 +52,28 @@ class DebeziumChangesTest {
     NEW_ID("UPDATE @ SET id = 11 WHERE id = 1"),
     RENUMBERED(
         """
-        ALTER TABLE @ DROP CONSTRAINT renumbered_pkey, ADD PRIMARY KEY (id) DEFERRABLE;
+        ALTER TABLE @ DROP CONSTRAINT own_key, ADD PRIMARY KEY (id) DEFERRABLE;
         INSERT INTO @ VALUES (11, 3, current_date - 1, 1), (12, 3, current_date - 1, 20), (13, 3, current_date - 1, 20);
         UPDATE @ SET id = id + 1 WHERE borrower = 3"""),
+    NEWER_TWIN_DELETED(TWINS + "DELETE FROM @ WHERE amount = 7; COMMIT"),
+    OLDER_TWIN_DELETED(TWINS + "DELETE FROM @ WHERE amount = 9000; COMMIT"),
+    CHANGED_TWIN_DELETED(
+        TWINS
+            + "UPDATE @ SET amount = 8 WHERE amount = 9000; DELETE FROM @ WHERE amount = 8; COMMIT"),
+    MIDDLE_TRIPLET_STAYS(
+        TWINS
+            + "INSERT INTO @ SELECT id, borrower, at, 8 FROM @ WHERE amount = 7; DELETE FROM @ WHERE amount IN (8, 9000); COMMIT"),
+    TWIN_PASSES_THROUGH(
+        DEFERRED
+            + """
+            INSERT INTO @ SELECT id, 2, at, 7 FROM @ WHERE id = 1; UPDATE @ SET borrower = 1 WHERE amount = 7;
+            UPDATE @ SET id = 9, borrower = 3 WHERE amount = 7; COMMIT"""),
+    HARMLESS_MIGRATION(
+        """
+        ALTER TABLE @ ADD branch int DEFAULT 3, ADD remark text, ALTER amount SET DEFAULT 1, ALTER amount TYPE numeric(14, 2);
+        SELECT furrow.heartbeat();
+        ALTER TABLE @ ALTER branch TYPE bigint; CREATE INDEX ON @ (at); VACUUM FULL @"""),
+    VOUCHED_FOR("BEGIN; ALTER TABLE @ ALTER borrower TYPE int; SELECT furrow.vouch('@'); COMMIT"),
     DELETION("DELETE FROM @ WHERE id = 1"),
     TRUNCATE("TRUNCATE @"),
     REFILLED("BEGIN; TRUNCATE @; INSERT INTO @ VALUES (1, 3, now() - interval '1 day', 7); COMMIT"),
@@ -54,6 +83,30 @@ class DebeziumChangesTest {
     NULL_WITH_DEFAULT("UPDATE @ SET amount = NULL WHERE id = 1"),
     UPDATE_AFTER_LOAD("UPDATE @ SET amount = 90 WHERE id = 1"),
     DELETION_AFTER_LOAD("DELETE FROM @ WHERE id = 1"),
+    UNLOGGED_REWRITE("ALTER TABLE @ ALTER amount TYPE numeric(12, 2) USING amount / 100"),
+    UNLOGGED_COLUMN_SWAP(
+        """
+        ALTER TABLE @ ADD cents numeric(12, 2); UPDATE @ SET cents = amount * 100;
+        ALTER TABLE @ DROP amount; ALTER TABLE @ RENAME cents TO amount"""),
+    UNLOGGED_TABLE_SWAP(
+        """
+        BEGIN; DROP TABLE @;
+        CREATE TABLE @ (id bigint PRIMARY KEY, borrower bigint, at timestamptz NOT NULL, amount numeric(12, 2), note text);
+        SELECT furrow.follow('@'); COMMIT"""),
+    UNLOGGED_OLD_ROW(
+        """
+        ALTER TABLE @ REPLICA IDENTITY DEFAULT, ALTER at SET DEFAULT '2020-01-01Z', ALTER borrower SET DEFAULT 3;
+        DELETE FROM @ WHERE id = 1"""),
+    UNLOGGED_PARTITION("DROP TABLE @_low"),
+    UNLOGGED_PARTITIONS_TRUNCATE("TRUNCATE @_low"),
+    UNLOGGED_ATTACHMENT(
+        """
+        BEGIN; CREATE TABLE @_high (LIKE @ INCLUDING ALL); INSERT INTO @_high VALUES (50, 3, now() - interval '1 day', 7);
+        ALTER TABLE @ ATTACH PARTITION @_high FOR VALUES FROM (50) TO (60); SELECT furrow.follow('@'); COMMIT"""),
+    NEW_PARTITION(
+        """
+        BEGIN; CREATE TABLE @_high PARTITION OF @ FOR VALUES FROM (50) TO (60); SELECT furrow.follow('@'); COMMIT;
+        SELECT furrow.heartbeat(); INSERT INTO @ VALUES (50, 3, now() - interval '1 day', 7)"""),
     UNSEEN_INSERT("INSERT INTO @ VALUES (4, 1, now(), 7)"),
     UNSEEN_DELETION("DELETE FROM @ WHERE id = 1"),
     UNSEEN_EMPTYING("DELETE FROM @");
@@ -62,6 +115,10 @@ class DebeziumChangesTest {
 
     Change(String sql) {
       this.sql = sql;
+    }
+
+    boolean isPartitioned() {
+      return name().contains("PARTITION") || this == UNLOGGED_ATTACHMENT;
     }
 
     /** Whether it is made while the connector is stopped, and never sent. */
@@ -78,7 +135,9 @@ class DebeziumChangesTest {
   static void change() {
     Map<String, String> settings = PIPELINE.settings(CONNECTOR, "bank");
     for (Change change : Change.values()) {
-      Payments table = new Payments(PIPELINE, "bank", change.name().toLowerCase(Locale.ROOT));
+      Payments table =
+          new Payments(
+              PIPELINE, "bank", change.name().toLowerCase(Locale.ROOT), change.isPartitioned());
       TABLES.put(change, table);
       PIPELINE.broker.createTopic(table.topic(settings), change == Change.INSERT ? 1 : 3);
     }
@@ -89,6 +148,7 @@ class DebeziumChangesTest {
         TABLES.values().stream()
             .collect(
                 Collectors.toMap(one -> one.source + ".yaml", one -> one.following(settings))));
+    followLoans(settings);
     PIPELINE.run(settings);
     long snapshotBy = Times.wallClock();
     TABLES.values().forEach(table -> table.assertEqualsSql(snapshotBy));
@@ -97,6 +157,25 @@ class DebeziumChangesTest {
     TABLES.get(Change.DELETION_AFTER_LOAD).loadExport();
     make(/* unseen= */ false);
     changedBy = Times.wallClock();
+  }
+
+  private static void followLoans(Map<String, String> settings) {
+    PIPELINE.database.sql(
+        """
+        CREATE TABLE bank.loans (borrower bigint PRIMARY KEY, at timestamp, due date, signed timestamp(3), paid timestamp);
+        SELECT furrow.follow('bank.loans');
+        INSERT INTO bank.loans VALUES (1, current_date - 2, '2031-07-01', '2020-01-02 03:04:05.678', '2020-08-02 03:04:05.678901')""");
+    PIPELINE.broker.createTopic("db.bank.loans", 1);
+    PIPELINE.client.apply(
+        Map.of(
+            "loans.yaml",
+            """
+            views:
+              - {name: loans, version: 1, team: cards, entity: borrower, id: borrower, time: at, time_zone: Europe/Berlin,
+                 feed: stream, features: {due: timestamp, signed: timestamp, paid: timestamp}, complete_from: 2000-01-01T00:00:00Z,
+                 kafka: {brokers: '%s', topic: db.bank.loans, format: debezium, connector: %s}}
+            """
+                .formatted(PIPELINE.broker.address(), Json.MAPPER.writeValueAsString(settings))));
   }
 
   private static void make(boolean unseen) {
@@ -110,7 +189,9 @@ class DebeziumChangesTest {
 
   @Order(1)
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "UNSEEN.*")
+  @EnumSource(
+      mode = EnumSource.Mode.MATCH_NONE,
+      names = {"UNSEEN.*", "UNLOGGED.*"})
   void aChangeGivesWhatSqlGives(Change change) {
     TABLES.get(change).assertEqualsSql(changedBy);
   }
@@ -138,11 +219,49 @@ class DebeziumChangesTest {
 
   @Order(2)
   @Test
+  void eachTimeCountsInItsOwnColumnsUnit() {
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(
+                        PIPELINE
+                            .client
+                            .read(
+                                ReadRequest.of(
+                                    EntityKey.of(1),
+                                    List.of("loans@v1:due", "loans@v1:signed", "loans@v1:paid")))
+                            .values())
+                    .extracting(value -> value.value().asString(""))
+                    .map(time -> time.isEmpty() ? "" : String.valueOf(Times.parse(time)))
+                    .isEqualTo(
+                        PIPELINE.database.sql(
+                            """
+                            SELECT (extract(epoch FROM unnest(ARRAY[due::timestamp, signed, paid]) AT TIME ZONE 'Europe/Berlin') * 1e6)::bigint
+                            FROM bank.loans""")));
+  }
+
+  @Order(2)
+  @Test
   void aTableThatTheConnectorDoesNotFollowIsNotTakenForEmpty() {
     eventually().until(() -> unfollowed.read(1).asOf() > changedBy + 5 * Times.SECOND);
     assertThat(unfollowed.served(1))
         .as("%s", PIPELINE.client.get("/v1/tables/" + unfollowed.source))
         .isEqualTo("marked marked marked");
+  }
+
+  @Order(2)
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "UNLOGGED.*")
+  void aChangeThatIsNotLoggedIsMarkedAndSaysWhatToDo(Change change) {
+    Payments table = TABLES.get(change);
+    eventually().until(() -> table.read(1).asOf() > changedBy + 5 * Times.SECOND);
+    assertThat(table.served()).containsOnly("marked marked marked");
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(PIPELINE.client.get("/v1/tables/" + table.source).toString())
+                    .contains("without a record", "take a snapshot"));
+    table.sql("SELECT furrow.follow('@'); SELECT furrow.heartbeat()");
   }
 
   @Order(3)

@@ -43,6 +43,11 @@ final class Payments {
   private final String table;
 
   Payments(Pipeline pipeline, String schema, String name) {
+    this(pipeline, schema, name, false);
+  }
+
+  /** Payment 1 is then in the partition {@code @_low}. */
+  Payments(Pipeline pipeline, String schema, String name, boolean isPartitioned) {
     this.pipeline = pipeline;
     table = schema + "." + name;
     source = schema + "_" + name;
@@ -51,18 +56,26 @@ final class Payments {
         """
         SET client_min_messages = warning;
         CREATE SCHEMA IF NOT EXISTS %s;
-        CREATE TABLE @ (id bigint PRIMARY KEY, borrower bigint, at timestamptz NOT NULL,
-                        amount numeric(12, 2) DEFAULT 500, note text);
-        ALTER TABLE @ REPLICA IDENTITY FULL, ALTER note SET STORAGE EXTERNAL;
+        CREATE TABLE @ (id bigint CONSTRAINT own_key PRIMARY KEY, borrower bigint, at timestamptz NOT NULL,
+                        amount numeric(12, 2) DEFAULT 500, note text) %s;
+        ALTER TABLE @ ALTER note SET STORAGE EXTERNAL;
+        SELECT furrow.follow('@');
         INSERT INTO @ VALUES (1, 1, now() - interval '2 days', 9000),
                              (2, 1, now() - interval '3 days', 100), (3, 2, now() - interval '4 days', 20);
         """
-            .formatted(schema));
+            .formatted(
+                schema,
+                isPartitioned
+                    ? """
+                    PARTITION BY RANGE (id); CREATE TABLE @_low PARTITION OF @ FOR VALUES FROM (0) TO (2);
+                    CREATE TABLE @_rest PARTITION OF @ FOR VALUES FROM (2) TO (50)"""
+                    : ""));
   }
 
-  /** An at sign stands for the table. */
+  /** An at sign stands for the table, and {@code own_key} for its primary key. */
   List<String> sql(String statements) {
-    return pipeline.database.sql(statements.replace("@", table));
+    return pipeline.database.sql(
+        statements.replace("own_key", source + "_key").replace("@", table));
   }
 
   String topic(Map<String, String> connector) {

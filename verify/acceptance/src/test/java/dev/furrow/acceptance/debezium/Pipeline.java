@@ -7,6 +7,8 @@ import dev.furrow.client.FurrowClient;
 import dev.furrow.core.FurrowException;
 import dev.furrow.local.KafkaBroker;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -49,7 +51,7 @@ final class Pipeline implements BeforeAllCallback, AfterEachCallback, AfterAllCa
   Map<String, String> settings(String name, String schema) {
     Map<String, String> all = new HashMap<>(address(name, schema));
     all.put("heartbeat.interval.ms", "1000");
-    all.put("heartbeat.action.query", "SELECT pg_logical_emit_message(true, 'heartbeat', '')");
+    all.put("heartbeat.action.query", "SELECT furrow.heartbeat()");
     all.put("notification.enabled.channels", "sink");
     all.put("notification.sink.topic.name", name + ".notifications");
     all.put("skipped.operations", "none");
@@ -131,7 +133,9 @@ final class Pipeline implements BeforeAllCallback, AfterEachCallback, AfterAllCa
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
     database = keep(new Postgres());
-    database.sql("CREATE PUBLICATION dbz_publication FOR ALL TABLES");
+    database.sql(
+        "CREATE PUBLICATION dbz_publication FOR ALL TABLES WITH (publish_via_partition_root)");
+    database.sql(Files.readString(Path.of("../../deploy/postgres-heartbeat.sql")));
     cluster.beforeAll(context);
     client =
         keep(

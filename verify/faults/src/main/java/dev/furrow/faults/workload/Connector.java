@@ -42,7 +42,7 @@ final class Connector implements AutoCloseable {
   String lines() {
     return """
         topic: %s, format: debezium, connector: {topic.prefix: %s, heartbeat.interval.ms: 1000, \
-        heartbeat.action.query: "SELECT pg_logical_emit_message(true, 'heartbeat', '')", \
+        heartbeat.action.query: "SELECT furrow.heartbeat()", \
         notification.enabled.channels: sink, notification.sink.topic.name: %s, skipped.operations: none, \
         event.converting.failure.handling.mode: fail, decimal.handling.mode: string, \
         value.converter: org.apache.kafka.connect.json.JsonConverter, \
@@ -56,7 +56,9 @@ final class Connector implements AutoCloseable {
   }
 
   void beat() {
-    send(heartbeats(), 0, envelope("m", null, null));
+    Map<String, Object> beat = envelope("m", null, null);
+    beat.put("message", Map.of("prefix", "{\"furrow\": {\"%s\": {}}}".formatted(TABLE)));
+    send(heartbeats(), 0, beat);
   }
 
   void change(int id, @Nullable Map<String, ?> before, @Nullable Map<String, ?> after) {

@@ -209,7 +209,7 @@ final class AvroRows extends FramedRows {
       case NULL -> () -> {};
       case BOOLEAN -> () -> cell.bool(in.readBoolean());
       case INT, LONG -> {
-        LongConsumer target = AvroTimes.into(cell, type);
+        LongConsumer target = TypedTimes.into(cell, type);
         yield () -> target.accept(in.readLong());
       }
       case FLOAT -> () -> cell.float32(in.readFloat());

@@ -33,7 +33,7 @@ public final class ChangeDecoder {
    * What a record comes to. Its rows are valid until the next is read.
    *
    * @param stamp null if not even that can be read
-   * @param rows those that can be read, whatever else is wrong. They have no stamp yet.
+   * @param rows those that can be read, whatever else is wrong. Each has its own stamp.
    */
   public record Decoded(@Nullable ChangeStamp stamp, List<Row> rows, @Nullable Fault fault) {}
 
@@ -69,8 +69,13 @@ public final class ChangeDecoder {
   private static final byte[] UNAVAILABLE = "__debezium_unavailable_value".getBytes(UTF_8);
 
   /** The ways to read one of an envelope's two rows. */
-  private record Half(
-      String name, RecordFormat entity, RecordFormat identity, RecordFormat whole) {}
+  private record Half(String name, RecordFormat entity, RecordFormat identity, RecordFormat whole) {
+    void prepareFor(RecordOutline envelope) {
+      entity.prepareFor(envelope);
+      identity.prepareFor(envelope);
+      whole.prepareFor(envelope);
+    }
+  }
 
   private final Assignment assignment;
   private final Connector connector;
@@ -123,14 +128,30 @@ public final class ChangeDecoder {
       envelope = new Envelope(outline.tree());
       stamp = envelope.stamp(connector);
       requireRows(envelope);
+      before.prepareFor(outline);
+      after.prepareFor(outline);
     } catch (FurrowException e) {
       return new Decoded(null, List.of(), new Fault(Reject.DELETION + reasonOf(e), null, null));
     }
     List<Row> rows = new ArrayList<>(2);
     Fault old = hasBefore(envelope) ? takeOld(envelope, outline.rows().apply(BEFORE), rows) : null;
+    long lost =
+        !rows.isEmpty() && unlessBad(before.whole, outline.rows().apply(BEFORE)) instanceof Row was
+            ? was.digest()
+            : 0;
+    int retractions = rows.size();
     Fault fresh = hasAfter(envelope) ? takeNew(outline.rows().apply(AFTER), check, rows) : null;
+    for (int i = 0; i < rows.size(); i++) {
+      Row row = rows.get(i);
+      boolean hasMoved = hasBefore(envelope) && !row.isRetraction();
+      row.stamp(
+          stamp.with(
+              hasMoved ? envelope.kindOfArrival() : stamp.kind(),
+              i < retractions ? -lost : row.digest()));
+    }
     if (rows.size() == 2 && isSameRow(rows.getFirst(), rows.getLast())) {
       rows.removeFirst();
+      rows.getFirst().stamp(stamp.with(stamp.kind(), rows.getFirst().digest() - lost));
     }
     if (old != null && fresh != null && !Objects.equals(old.entity, fresh.entity)) {
       return new Decoded(stamp, rows, new Fault(old.reason, null, null));

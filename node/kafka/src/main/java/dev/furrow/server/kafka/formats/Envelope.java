@@ -6,10 +6,12 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.ChangeStamp.Kind;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -39,7 +41,7 @@ record Envelope(JsonNode tree) {
   ChangeStamp stamp(Connector connector) {
     Kind kind =
         switch (op()) {
-          case "c" -> text("connector").equals("postgresql") ? Kind.INSERTION : Kind.CHANGE;
+          case "c" -> kindOfArrival();
           case "u", "d" -> Kind.CHANGE;
           case "t" -> Kind.TRUNCATION;
           case "r" ->
@@ -64,14 +66,17 @@ record Envelope(JsonNode tree) {
         madeAt(),
         position[0],
         position[1],
-        position[2]);
+        position[2],
+        0);
   }
 
-  /**
-   * For a heartbeat that has passed through the database's log, a time by which every change that
-   * was committed has been sent. Any other record shows nothing.
-   */
-  long committedBy(Connector connector) {
+  /** The kind of a row that is inserted, or that an update gives another entity, time or id. */
+  Kind kindOfArrival() {
+    return text("connector").equals("postgresql") ? Kind.INSERTION : Kind.CHANGE;
+  }
+
+  /** Null for a record that has not passed through the database's log, since it shows nothing. */
+  @Nullable Heartbeat heartbeat(Connector connector) {
     boolean isInLogOrder =
         switch (op()) {
           case "c", "u", "d" -> true;
@@ -79,9 +84,17 @@ record Envelope(JsonNode tree) {
           case "m" -> source().hasNonNull("txId");
           default -> false;
         };
-    return isInLogOrder && text("name").equals(connector.name())
-        ? Math.min(madeAt(), timeIn(tree))
-        : Times.BEGINNING;
+    if (!isInLogOrder || !text("name").equals(connector.name())) {
+      return null;
+    }
+    return new Heartbeat(
+        madeAt(),
+        timeIn(tree),
+        text("connector").equals("postgresql")
+            ? Heartbeat.reportOn(
+                table -> connector.isOfTable(text("db") + "." + table),
+                tree.path("message").path("prefix").asString(""))
+            : List.of());
   }
 
   /** Oracle's own time is that of the statement. */

@@ -19,6 +19,7 @@ final class RecordFormat {
 
   private final JsonRows json;
   private final @Nullable FramedRows framed;
+  private @Nullable ConnectTimes times;
 
   /** The records are JSON unless there is a registry. */
   RecordFormat(Assignment assignment, RowReader.Scope scope, @Nullable SchemaRegistry registry) {
@@ -45,8 +46,17 @@ final class RecordFormat {
   RecordFormat ofEnvelopes(String row) {
     if (framed != null) {
       framed.descendInto(row);
+    } else {
+      times = new ConnectTimes(json, row);
     }
     return this;
+  }
+
+  /** Call it before either row of that envelope is read. */
+  void prepareFor(RecordOutline envelope) {
+    if (times != null) {
+      times.follow(envelope.schema());
+    }
   }
 
   RecordOutline outline(ByteBuffer value) {
@@ -54,7 +64,8 @@ final class RecordFormat {
       return RecordOutline.ofJson(value);
     }
     int start = value.arrayOffset() + value.position();
-    return new RecordOutline(framed.outline(value.array(), start, value.remaining()), _ -> value);
+    return new RecordOutline(
+        framed.outline(value.array(), start, value.remaining()), _ -> value, null);
   }
 
   RowReader reader() {

@@ -8,7 +8,9 @@ import dev.furrow.core.rows.JsonRows;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -19,17 +21,21 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What one of Debezium's records says apart from its rows, whatever its encoding: its whole numbers
- * and texts, and those of its {@code source} or {@code additional_data}. Any other object is empty.
+ * and texts, and those of its {@code source}, {@code message} or {@code additional_data}. Any other
+ * object is empty.
  *
  * @param rows by name, the bytes from which each object can be read
+ * @param schema the one that Kafka Connect put beside a record in JSON
  */
 @SuppressWarnings("ByteBufferBackingArray") // With the buffer's own offset.
-public record RecordOutline(JsonNode tree, Function<String, ByteBuffer> rows) {
+public record RecordOutline(
+    JsonNode tree, Function<String, ByteBuffer> rows, @Nullable ByteBuffer schema) {
   private static final int MOST_MEMBERS = 1_000;
+  private static final Set<String> ENTERED = Set.of("source", "message", "additional_data");
   private static final String PAYLOAD = "payload";
 
   static boolean enters(String name, int depth) {
-    return depth == 0 || (depth == 1 && (name.equals("source") || name.equals("additional_data")));
+    return depth == 0 || (depth == 1 && ENTERED.contains(name));
   }
 
   static void put(ObjectNode object, String name, JsonNode value) {
@@ -56,9 +62,10 @@ public record RecordOutline(JsonNode tree, Function<String, ByteBuffer> rows) {
       if (tree.has("schema")
           && objects.get(PAYLOAD) instanceof ByteBuffer payload
           && !tree.has("op")) {
-        return ofJson(payload);
+        RecordOutline inner = ofJson(payload);
+        return new RecordOutline(inner.tree, inner.rows, objects.get("schema"));
       }
-      return new RecordOutline(tree, name -> requireNonNull(objects.get(name)));
+      return new RecordOutline(tree, name -> requireNonNull(objects.get(name)), null);
     } catch (JacksonException e) {
       throw JsonRows.malformed(e);
     }

@@ -32,9 +32,9 @@ public final class SignalDecoder implements AutoCloseable {
     format = new RecordFormat(assignment, RowReader.Scope.ENTITY, registry);
   }
 
-  /** See {@link Envelope#committedBy}. Throws BAD_INPUT for a record that is no change. */
-  public long heartbeat(ByteBuffer value, Connector connector) {
-    return new Envelope(format.outline(value).tree()).committedBy(connector);
+  /** See {@link Envelope#heartbeat}. Throws BAD_INPUT for a record that is no change. */
+  public @Nullable Heartbeat heartbeat(ByteBuffer value, Connector connector) {
+    return new Envelope(format.outline(value).tree()).heartbeat(connector);
   }
 
   /** Null for any other record. It throws if the record may be one, but can't be read. */

@@ -10,6 +10,7 @@ import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.server.kafka.client.Assignment;
 import dev.furrow.server.kafka.client.Clients;
 import dev.furrow.server.kafka.client.Topic;
+import dev.furrow.server.kafka.formats.Heartbeat;
 import dev.furrow.server.kafka.formats.SignalDecoder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -43,10 +44,16 @@ final class ConnectorWatch implements AutoCloseable {
   private final LongSupplier clock;
   private final ReaderStatus status;
   private final SnapshotLog log;
+  private final UnloggedChanges unlogged;
   private volatile @Nullable ChangeStamp snapshot;
   private volatile long vouchedThrough = Times.BEGINNING;
   private volatile boolean closed;
   private boolean isStarted;
+
+  /** When the last heartbeat that reported on the table was sent. */
+  private long reportedAt = Times.BEGINNING;
+
+  private @Nullable String objection;
 
   ConnectorWatch(
       Assignment assignment,
@@ -61,6 +68,7 @@ final class ConnectorWatch implements AutoCloseable {
     this.status = status;
     connector = requireNonNull(assignment.table().connector());
     log = new SnapshotLog(connector);
+    unlogged = new UnloggedChanges(assignment.table());
   }
 
   /** Call it once the clients know some brokers. A repeat does nothing. */
@@ -104,24 +112,38 @@ final class ConnectorWatch implements AutoCloseable {
       beats.open().seekToEnd(List.of());
       notes.open().seekToBeginning(List.of());
       for (long heardAt = System.nanoTime(); !closed; ) {
-        long beat = Times.BEGINNING;
+        List<Heartbeat> heard = new ArrayList<>();
         for (ByteBuffer value : beats.poll()) {
-          beat =
-              Math.max(
-                  beat, Math.min(beats.decoder.heartbeat(value, connector), clock.getAsLong()));
+          if (beats.decoder.heartbeat(value, connector) instanceof Heartbeat beat) {
+            heard.add(beat);
+            heardAt = System.nanoTime();
+          }
         }
-        if (beat != Times.BEGINNING) {
-          heardAt = System.nanoTime();
-        }
+        long now = clock.getAsLong();
         readToEnd(notes);
         ChangeStamp last = log.last();
         snapshot = last;
         // Nothing else shows that the connector follows this table, and has sent its older rows.
         if (last != null || connector.hasSwept()) {
-          vouchedThrough = Math.max(vouchedThrough, beat);
+          long resetAt = Math.max(connector.sweptAt(), last == null ? 0 : last.sentAt());
+          heard.forEach(beat -> take(beat, resetAt, now));
         }
         report(problem(last, System.nanoTime() - heardAt > SILENCE_NANOS));
       }
+    }
+  }
+
+  private void take(Heartbeat beat, long resetAt, long now) {
+    String doubt = unlogged.objection(beat, resetAt);
+    if (beat.unlogged() != null) {
+      reportedAt = beat.sentAt();
+    } else if (beat.sentAt() - SILENCE_NANOS / 1_000 < reportedAt) {
+      return; // Other programs' messages share the topic.
+    }
+    objection = doubt;
+    if (doubt == null) {
+      long through = Math.min(Math.min(beat.committedAt(), beat.sentAt()), now);
+      vouchedThrough = Math.max(vouchedThrough, through);
     }
   }
 
@@ -156,7 +178,7 @@ final class ConnectorWatch implements AutoCloseable {
     return isSilent
         ? "%s gets no heartbeats, so the table is stale; check that the connector runs, is not behind its database, and can run its heartbeat.action.query"
             .formatted(connector.heartbeats())
-        : null;
+        : objection;
   }
 
   private void report(@Nullable String problem) {

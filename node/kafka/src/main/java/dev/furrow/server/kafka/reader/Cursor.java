@@ -317,7 +317,7 @@ final class Cursor implements AutoCloseable {
       connectorLag.note(stamp, now);
       for (Row row : change.rows()) {
         if (feedOf(row.entityHash(), record) instanceof ShardFeed feed) {
-          isNew |= give(feed, row.stamp(stamp), record, now);
+          isNew |= give(feed, row.stamp(row.stamp().inTurnOf(record.partition())), record, now);
           holdsLargeWrite |= feed.holdsLargeWrite();
         }
       }

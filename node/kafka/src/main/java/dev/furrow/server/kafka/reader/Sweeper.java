@@ -120,7 +120,7 @@ public final class Sweeper {
   private boolean isNews(int tableId, long resetAt) {
     TableHistory history = timeline.catalog().history(tableId);
     return resetAt != Times.BEGINNING
-        && (!requireNonNull(history.table().connector()).hasSwept()
+        && (resetAt > requireNonNull(history.table().connector()).sweptAt()
             || !history.gapsEndedByReset(resetAt).isEmpty());
   }
 

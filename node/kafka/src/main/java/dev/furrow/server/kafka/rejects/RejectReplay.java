@@ -173,7 +173,7 @@ public final class RejectReplay {
     }
     for (Row row : change.rows()) {
       if (!isErasedAhead(table, reject, row)) {
-        changes.add(row.stamp(stamp));
+        changes.add(row);
       }
     }
     return Fate.STORED;

@@ -132,6 +132,7 @@ class EnvelopeTest {
                   (SENT - 5) * 1_000,
                   0,
                   77,
+                  0,
                   0));
     }
   }

@@ -14,8 +14,7 @@ class ConnectorSignalsTest {
 
   private final ConnectorLag lag = new ConnectorLag(2);
   private final SnapshotLog log =
-      new SnapshotLog(
-          new Connector("db", "public.payments", "beats", "notes", null, 0, false, null));
+      new SnapshotLog(new Connector("db", "public.payments", "beats", "notes", null, 0, 0, null));
 
   @Test
   void aHeartbeatThatMayHaveOvertakenChangesCountsOnlyOnceTheirPartitionIsQuiet() {
@@ -56,6 +55,6 @@ class ConnectorSignalsTest {
   }
 
   private static ChangeStamp change(long madeAt, long sentAt) {
-    return new ChangeStamp(ChangeStamp.Kind.CHANGE, false, 0, sentAt, madeAt, 1, 0, 0);
+    return new ChangeStamp(ChangeStamp.Kind.CHANGE, false, 0, sentAt, madeAt, 1, 0, 0, 0);
   }
 }

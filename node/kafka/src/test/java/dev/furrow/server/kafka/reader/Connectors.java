@@ -5,7 +5,7 @@ public final class Connectors {
   private static final String SHARED =
       """
       topic.prefix: db, heartbeat.interval.ms: 1000, notification.enabled.channels: sink, \
-      heartbeat.action.query: 'SELECT pg_logical_emit_message(true, current_user, current_user)', \
+      heartbeat.action.query: 'SELECT furrow.heartbeat()', \
       notification.sink.topic.name: notes, skipped.operations: none, decimal.handling.mode: string, \
       event.converting.failure.handling.mode: fail, connector.class: io.debezium.connector.postgresql.PostgresConnector""";
 

@@ -11,9 +11,10 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.apache.avro.LogicalType;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
-/** What an Avro number means, by its logical type or the name that Kafka Connect gave it. */
-final class AvroTimes {
+/** What a number means, by its logical type in Avro or the name that Kafka Connect gave it. */
+final class TypedTimes {
   /** Debezium's timestamps are a database's, without a zone. */
   private static final Map<String, String> LOGICAL_TYPES =
       Map.of(
@@ -24,17 +25,24 @@ final class AvroTimes {
           "io.debezium.time.MicroTimestamp", "local-timestamp-micros",
           "io.debezium.time.NanoTimestamp", "local-timestamp-nanos");
 
-  private AvroTimes() {}
+  private TypedTimes() {}
 
   /** How to give a cell the {@code int} or {@code long} values of a type. */
   static LongConsumer into(Cell cell, Schema type) {
     String connectName = Objects.requireNonNullElse(type.getProp("connect.name"), "");
-    boolean isTime = cell.holdsTime();
-    LogicalType logical = type.getLogicalType();
-    String name =
-        logical != null
-            ? logical.getName()
-            : isTime ? LOGICAL_TYPES.getOrDefault(connectName, connectName) : "";
+    LongConsumer typed =
+        type.getLogicalType() instanceof LogicalType logical
+            ? byLogicalType(cell, logical.getName())
+            : cell.holdsTime() ? byConnectName(cell, connectName) : null;
+    return typed == null ? cell::number : typed;
+  }
+
+  /** Null unless the name is that of some kind of time. */
+  static @Nullable LongConsumer byConnectName(Cell cell, String name) {
+    return byLogicalType(cell, LOGICAL_TYPES.getOrDefault(name, name));
+  }
+
+  private static @Nullable LongConsumer byLogicalType(Cell cell, String name) {
     if (name.equals("date")) {
       return days -> cell.date(LocalDate.ofEpochDay(days));
     }
@@ -49,11 +57,11 @@ final class AvroTimes {
                   LocalDateTime.ofInstant(Instant.EPOCH.plus(value, unit), ZoneOffset.UTC))
           : value -> cell.instant(Instant.EPOCH.plus(value, unit));
     }
-    if (isTime && (name.startsWith("time-") || name.startsWith("io.debezium.time."))) {
+    if (cell.holdsTime() && (name.startsWith("time-") || name.startsWith("io.debezium.time."))) {
       return _ -> {
         throw cell.refusal("holds a time of day, a year or a duration, not an instant");
       };
     }
-    return cell::number;
+    return null;
   }
 }

@@ -1,0 +1,164 @@
+-- The heartbeat of a Debezium connector whose tables Furrow follows, for PostgreSQL 14 and later.
+--
+-- Some statements change a table's rows without logging them, and no record shows that. So each
+-- heartbeat compares the system catalogs with what it last saw, and says when they last differed in
+-- such a way. It takes no lock on a followed table. See docs/guides/kafka.md#change-feeds.
+--
+-- Run this file in the connector's database as the tables' owner. It can be run again.
+
+CREATE SCHEMA IF NOT EXISTS furrow;
+
+CREATE TABLE IF NOT EXISTS furrow.followed (
+  publication name,
+  schema_name name,
+  table_name  name,
+  shape       jsonb,          -- What furrow.shape last gave, with the columns that have gone since.
+  changes     jsonb NOT NULL, -- The last of each column, and under '' that of the whole table.
+  PRIMARY KEY (publication, schema_name, table_name)
+);
+
+-- A table and all below it. pg_partition_tree would wait for a migration's lock.
+CREATE OR REPLACE FUNCTION furrow.family(root oid) RETURNS SETOF pg_class
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH RECURSIVE member(id) AS (
+    SELECT root UNION SELECT inhrelid FROM pg_inherits JOIN member ON inhparent = id)
+  SELECT pg_class.* FROM pg_class JOIN member ON oid = id
+$$;
+
+-- What the catalogs say of a table, or null if there is none.
+CREATE OR REPLACE FUNCTION furrow.shape(publication name, schema_name name, table_name name)
+RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT jsonb_build_object(
+    'id', t.oid,
+    'is_partitioned', t.relkind = 'p',
+    'files', (SELECT coalesce(jsonb_object_agg(oid, relfilenode), '{}')
+              FROM furrow.family(t.oid) WHERE relkind <> 'p'),
+    'columns', (SELECT coalesce(jsonb_object_agg(attname, jsonb_build_object(
+                  'number', attnum,
+                  'version', a.xmin::text,
+                  'has_zone', atttypid = 'timestamptz'::regtype,
+                  'is_filled', atthasdef OR atthasmissing OR attnotnull OR typdefault IS NOT NULL,
+                  'labels', (SELECT coalesce(jsonb_object_agg(e.oid, enumlabel), '{}')
+                             FROM pg_enum e WHERE enumtypid IN (y.oid, typbasetype)))), '{}')
+                FROM pg_attribute a JOIN pg_type y ON y.oid = atttypid
+                WHERE attrelid = t.oid AND attnum > 0),
+    'publication', (SELECT concat_ws(' ', p.oid, p.xmin, r.oid)
+                    FROM pg_publication p
+                    LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = t.oid
+                    WHERE pubname = publication),
+    'fault', CASE
+      WHEN EXISTS (SELECT FROM furrow.family(t.oid) WHERE relkind <> 'p' AND relreplident <> 'f')
+        THEN 'lacked REPLICA IDENTITY FULL, which furrow.follow sets'
+      WHEN EXISTS (SELECT FROM furrow.family(t.oid) WHERE relkind = 'f' OR relpersistence <> 'p')
+        THEN 'was unlogged or foreign, at least in part'
+      WHEN t.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = t.oid)
+        THEN 'had heirs, whose changes go to other topics'
+      WHEN NOT EXISTS (
+          SELECT FROM pg_publication p JOIN pg_publication_tables listed USING (pubname)
+          WHERE pubname = publication AND schemaname = schema_name AND tablename = table_name
+            AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
+            AND to_jsonb(listed) ->> 'rowfilter' IS NULL)
+        THEN format('was not in the publication %s with all its rows and operations', publication)
+      END)
+  FROM pg_class t JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE nspname = schema_name AND relname = table_name AND relkind IN ('r', 'p')
+$$;
+
+-- What may have changed rows between two shapes, by column, or under '' for the whole table.
+CREATE OR REPLACE FUNCTION furrow.differences(old jsonb, new jsonb)
+RETURNS TABLE (subject text, what text)
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  WITH files AS (
+    SELECT key::oid AS id, was.value AS was, has.value AS has
+    FROM jsonb_each(old -> 'files') was FULL JOIN jsonb_each(new -> 'files') has USING (key)),
+  rewrite AS (SELECT EXISTS (SELECT FROM files WHERE was <> has) AS happened)
+  SELECT * FROM (
+    SELECT '' AS subject, CASE
+      WHEN new IS NULL THEN 'did not exist'
+      WHEN new ->> 'fault' IS NOT NULL THEN new ->> 'fault'
+      WHEN old -> 'id' IS DISTINCT FROM new -> 'id' THEN 'was replaced by another of its name'
+      WHEN old ->> 'publication' <> new ->> 'publication' THEN 'had its publication altered'
+      WHEN EXISTS (SELECT FROM files WHERE has IS NULL) THEN 'lost a partition'
+      WHEN EXISTS (SELECT FROM files
+                   WHERE CASE WHEN was IS NULL THEN pg_relation_size(id) > 0 END)
+        THEN 'gained a partition that had rows'
+      -- Only the TRUNCATE of a whole table is sent.
+      WHEN happened AND (new -> 'is_partitioned')::boolean
+        THEN 'had a partition truncated or rewritten'
+      END AS what
+    FROM rewrite
+    UNION ALL
+    SELECT name, CASE
+      WHEN old -> 'columns' -> name -> 'number' <> has -> 'number'
+        THEN 'was replaced by another of its name'
+      WHEN was IS NULL THEN CASE WHEN (has -> 'is_filled')::boolean OR happened
+        THEN 'was added with a value for each row' END
+      WHEN happened AND was -> 'version' <> has -> 'version' THEN 'was rewritten'
+      WHEN was -> 'has_zone' <> has -> 'has_zone' THEN 'gained or lost its time zone'
+      WHEN NOT has -> 'labels' @> (was -> 'labels') THEN 'had a value of its enum renamed'
+      END
+    FROM rewrite, jsonb_each(new -> 'columns') AS c(name, has)
+    LEFT JOIN LATERAL (
+      SELECT value AS was FROM jsonb_each(old -> 'columns')
+      WHERE value -> 'number' = has -> 'number' ORDER BY key = name DESC LIMIT 1) renamed ON true
+    WHERE old -> 'id' = new -> 'id') found
+  WHERE what IS NOT NULL
+$$;
+
+CREATE OR REPLACE FUNCTION furrow.change(what text) RETURNS jsonb
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT jsonb_build_object('what', what, 'at', ceil(extract(epoch FROM clock_timestamp()) * 1000))
+$$;
+
+-- The connector's heartbeat.action.query. A message's prefix is text in every encoding.
+CREATE OR REPLACE FUNCTION furrow.heartbeat(publication name DEFAULT 'dbz_publication')
+RETURNS pg_lsn LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  WITH seen AS MATERIALIZED (
+    SELECT schema_name, table_name, shape AS old,
+           furrow.shape(f.publication, schema_name, table_name) AS new
+    FROM furrow.followed f WHERE f.publication = heartbeat.publication),
+  judged AS MATERIALIZED (
+    SELECT schema_name, table_name, old,
+           CASE WHEN old -> 'id' = new -> 'id'
+             THEN jsonb_set(new, '{columns}', (old -> 'columns') || (new -> 'columns'))
+             ELSE new END AS shape,
+           (SELECT jsonb_object_agg(subject, furrow.change(what))
+            FROM furrow.differences(old, new)) AS changes
+    FROM seen)
+  UPDATE furrow.followed f SET shape = j.shape, changes = f.changes || coalesce(j.changes, '{}')
+  FROM judged j
+  WHERE (f.publication, f.schema_name, f.table_name)
+        = (heartbeat.publication, j.schema_name, j.table_name)
+    AND (j.changes IS NOT NULL OR j.shape IS DISTINCT FROM j.old);
+
+  SELECT pg_logical_emit_message(true, jsonb_build_object('furrow',
+           coalesce(jsonb_object_agg(schema_name || '.' || table_name, changes), '{}'))::text, '')
+  FROM furrow.followed f WHERE f.publication = heartbeat.publication;
+$$;
+
+-- Has the database log a table's whole rows, and the heartbeats report on it. A snapshot must follow.
+CREATE OR REPLACE FUNCTION furrow.follow(target regclass, publication name DEFAULT 'dbz_publication')
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  part regclass;
+BEGIN
+  FOR part IN SELECT oid FROM furrow.family(target) WHERE relreplident <> 'f' LOOP
+    EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', part);
+  END LOOP;
+  INSERT INTO furrow.followed
+  SELECT publication, nspname, relname, furrow.shape(publication, nspname, relname),
+         jsonb_build_object('', furrow.change('began to be followed'))
+  FROM pg_class t JOIN pg_namespace n ON n.oid = relnamespace WHERE t.oid = target
+  ON CONFLICT DO NOTHING;
+END
+$$;
+
+-- Says that nothing so far has changed a table's rows unlogged, so that it needs no snapshot.
+CREATE OR REPLACE FUNCTION furrow.vouch(target regclass) RETURNS void
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  UPDATE furrow.followed SET shape = furrow.shape(publication, schema_name, table_name), changes = '{}'
+  FROM pg_class t JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE t.oid = target AND (schema_name, table_name) = (nspname, relname)
+$$;
+
+REVOKE ALL ON FUNCTION furrow.heartbeat FROM PUBLIC;

@@ -1,0 +1,26 @@
+# Changes that a database does not log
+
+**The problem.** Against SQL on a real PostgreSQL, a change feed gave plain wrong values after `ALTER COLUMN ... USING`, a swapped column or table, a dropped, truncated or attached partition, and a deletion without `REPLICA IDENTITY FULL` under a constant `DEFAULT` time.
+In each, the topic has no record, or one that looks real.
+
+| Option | Verdict |
+|---|---|
+| Compare the envelopes' schemas | `USING amount / 100` leaves the schema as it was, and a dropped partition sends nothing. An idle table would never tell. |
+| Debezium's topic of schema changes | PostgreSQL's connector has none, since logical decoding has no DDL. |
+| Mark a retraction that finds no row | It ends only the `DEFAULT` case, and compaction or an erasure leaves such retractions too. |
+| An event trigger | It needs a superuser, and gives the statement's time and not its commit's. A snapshot that began in between would pass for later. |
+| Furrow connects to the database | Every node would need a password, a driver and a route. |
+| The heartbeat sends the raw catalogs, and Furrow keeps the last | Too large each second. And a node that was down can't tell whether the difference came before the snapshot or after. |
+| **The heartbeat's query compares the catalogs, and sends when they last differed** | Chosen. It already runs in the database each second, and queues behind all changes. A node needs no state but the time of the last reset. |
+
+The time is when the heartbeat noticed, which is never before the commit. So the error is on the safe side: a migration under a stopped connector may need a second snapshot.
+The database's clock is put on the connector's by the least delay that any heartbeat has shown, which errs the same way.
+
+**Stale, not a gap.** The last good watermark is true, a snapshot makes the table stale anyway, and no registry entry has to race the watermark.
+
+**Needless refusals cost scores,** so changes go by column, and a rewrite counts only for a column whose own catalog row changed with it. The catalogs can't tell `int` to `bigint` from a `USING`, so `furrow.vouch` takes the migration's word.
+
+**What it can't see.** A setting that is changed and put back between two heartbeats leaves the catalogs as they were, but for a transaction id that every `GRANT` changes too.
+MySQL, Oracle and SQL Server have no such function yet. Their connectors publish DDL, which could be read; none of them has been run here.
+
+**Tests.** Seven `UNLOGGED` cases of `DebeziumChangesTest`, and three migrations that must stay unmarked.

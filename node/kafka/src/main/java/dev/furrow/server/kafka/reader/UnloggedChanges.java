@@ -1,0 +1,74 @@
+package dev.furrow.server.kafka.reader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.furrow.catalog.definitions.Connector;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.TableSchema;
+import dev.furrow.server.kafka.formats.Heartbeat;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Judges whether a heartbeat reports a change of a mirror's rows that no snapshot has brought. */
+final class UnloggedChanges {
+  private final Connector connector;
+
+  /** By column, from when the table has read it. The whole table is the empty name. */
+  private final Map<String, Long> readSince = new HashMap<>(Map.of("", Times.BEGINNING));
+
+  /** The connector's clock is at most this far ahead of the database's. */
+  private long skew = Long.MAX_VALUE;
+
+  UnloggedChanges(Table table) {
+    connector = requireNonNull(table.connector());
+    TableSchema schema = table.schema();
+    Map<String, Long> byName = new HashMap<>();
+    for (int field = 0; field < schema.fields().size(); field++) {
+      byName.put(schema.fields().get(field).name(), table.fieldsAddedAt().get(field));
+    }
+    schema.keyColumns().forEach(column -> byName.put(column, Times.BEGINNING));
+    byName.put(schema.timeColumn(), Times.BEGINNING);
+    byName.put(
+        requireNonNull(schema.hasIds() ? schema.idColumn() : connector.viewId()), Times.BEGINNING);
+    byName.forEach((column, since) -> read(schema.stepsTo(column).getFirst(), since));
+    requireNonNull(table.kafka())
+        .renamed()
+        .forEach((alias, column) -> read(alias, byName.getOrDefault(column, Times.BEGINNING)));
+  }
+
+  private void read(String column, long since) {
+    readSince.merge(adjusted(column), since, Math::min);
+  }
+
+  /** As a connector spells a name for Avro. */
+  private static String adjusted(String column) {
+    return column.replaceAll("\\W", "_").replaceFirst("^\\d", "_$0");
+  }
+
+  /**
+   * Why the heartbeat vouches for nothing, or null if it does.
+   *
+   * @param resetAt when the last snapshot or truncation began, by the connector's clock
+   */
+  @Nullable String objection(Heartbeat beat, long resetAt) {
+    if (beat.unlogged() == null) {
+      return "the heartbeats say nothing of %s, so the table is stale; run `SELECT furrow.follow('%1$s')` from deploy/postgres-heartbeat.sql, with the connector's publication, and have the connector take a snapshot"
+          .formatted(connector.table());
+    }
+    skew = Math.min(skew, beat.sentAt() - beat.committedAt());
+    for (Heartbeat.Unlogged change : beat.unlogged()) {
+      long at = change.at() + skew;
+      if (at >= resetAt && at >= readSince.getOrDefault(adjusted(change.column()), Times.NEVER)) {
+        return "%s%s %.200s at %s, so rows may have changed without a record, and the table is stale; have the connector take a snapshot, or run `SELECT furrow.vouch('%2$s')` if none did"
+            .formatted(
+                change.column().isEmpty() ? "" : "the column %.200s of ".formatted(change.column()),
+                connector.table(),
+                change.what(),
+                Times.format(change.at()));
+      }
+    }
+    return null;
+  }
+}
