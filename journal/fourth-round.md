@@ -10,6 +10,8 @@ Each commit had a fresh set-up, which its three runs shared. No checked answer w
 | `e9776c7f` | The baseline | 1,986; 1,956; 2,112 | 17.9; 54.0; 7.5 | `f632d1a3` |
 | `f632d1a3` | The first speed work | 3,005; 2,891; 2,725 | 7.3; 6.6; 8.7 | The baseline |
 | `d0f488d9` | Most of the speed work | 3,262; 3,554; 3,228 | 6.5; 6.3; 7.6 | Itself, with the options below |
+| `e9776c7f` | The baseline | 2,223; 2,104; 2,115 | 7.0; 27.1; 7.8 | `482d666e` |
+| `482d666e` | The rest of that work | 3,317; 2,929; 3,683 | 7.0; 8.7; 6.5 | The baseline |
 
 The cures cost about 5%, which is within the runs' spread. In the baseline's runs with a p99 of 17.9 and 54.0 ms, the host made the machine wait.
 The baseline has no spool of decisions. At `07609e43` the spool competed for the page cache, and at `f632d1a3` a fault in the benchmark's limit starved that cache.
@@ -26,3 +28,23 @@ Two options were tried on that commit, once each. Neither became the default, si
 | Both | 3,584 | 17.2 |
 
 The aim was twice the baseline at a p99 of 5 ms, on the way to 10,000. Neither half of it was met at `d0f488d9`.
+
+## Other shapes
+
+These compare the baseline with `482d666e`, by turns. Two clusters ran side by side on 16 cores each, and each run had a fresh set-up. The shapes that score had
+`--warmup 35s --ramp 20s --duration 25s --node-cores 3 --node-memory 8`. Cells are requests or rows per CPU-second, and then the p99 in ms.
+
+| Shape | The baseline | `482d666e` |
+|---|---|---|
+| `standard --borrowers 200000 --rate 10000` | 2,899; 2,936; 3,043 (5.9; 6.1; 5.9) | 3,605; 3,453; 3,641 (4.9; 5.0; 4.8) |
+| `stored --borrowers 200000 --rate 20000` | 8,023; 8,687; 8,355 (4.4; 3.0; 3.1) | 9,248; 9,693; 9,239 (3.1; 3.4; 3.1) |
+| `hot --borrowers 200000 --rate 8000` | 2,800; 2,621; 2,935 (5.7; 6.4; 5.7) | 2,883; 2,631; 3,339 (**18.6; 16.9**; 5.1) |
+| `deep --borrowers 500 --rate 3000` | 2,035; 2,246; 2,288 (4.0; 3.7; 3.8) | 2,483; 2,648; 2,235 (3.6; 3.2; 3.6) |
+| `load --borrowers 500000` | 282,000; 299,000; 302,000 | 280,000; 287,000; 304,000 |
+| `standard --borrowers 50000 --train 300000` | 16,300; 16,700; 17,600 | 15,300; 16,800; 18,800 |
+
+`hot` had become worse: its first two runs missed 269 and 2 requests, where the baseline missed none. The compilers took twice the baseline's time in both.
+
+`fraud` on six nodes at 8,000 requests a second ran by turns at `2fac22eb`. The baseline answered 636, 646 and 621 requests per CPU-second, at a p99 of 80, 68 and 96 ms.
+That commit answered 1,106, 1,132 and 1,150, at 7.7, 6.5 and 6.7 ms. Both had the caveat of too much cache. A request took 332 to 349 µs of scoring, 140 of sockets and reads,
+111 to 119 of compilers, 88 of upkeep, 60 of peers, 42 of applying, 39 of Kafka and 27 of the registry.
