@@ -25,9 +25,17 @@ class PlainEventsModelTest {
   private static final long APART = 5 * Times.SECOND;
 
   @ParameterizedTest
-  @CsvSource({"1, 3, 0.5", "2, 40, 0.5", "3, 400, 0.1", "4, 1, 0.05"})
+  @CsvSource({
+    "1, 3, 0.5, 1",
+    "2, 40, 0.5, 1",
+    "3, 400, 0.1, 1",
+    "4, 1, 0.05, 1",
+    "5, 400, 0.5, 0.03",
+    "6, 8000, 0.2, 0.1",
+    "7, 40, 0.3, 0.02"
+  })
   void theLastRecordWinsInAnyOrderOfPartitions(
-      int seed, int entities, double chanceToRead, @TempDir Path folder) {
+      int seed, int entities, double chanceToRead, double chanceToStray, @TempDir Path folder) {
     Random random = new Random(seed);
     List<Deque<TopicRecord>> partitions =
         Stream.<Deque<TopicRecord>>generate(ArrayDeque::new).limit(3).toList();
@@ -42,7 +50,10 @@ class PlainEventsModelTest {
           int event = 120 * (step / 4) + i;
           if (random.nextInt(2) == 0) {
             Written row = Written.row(event % entities, event / 2, (long) event, ++offset);
-            int partition = random.nextInt(partitions.size());
+            int partition =
+                random.nextDouble() < chanceToStray
+                    ? random.nextInt(partitions.size())
+                    : event % entities % partitions.size();
             partitions.get(partition).add(new TopicRecord(row, record(partition, offset, now)));
             truth.put(row.id().toString(), offset);
           }

@@ -16,13 +16,22 @@ public record Postmark(long cell, long acceptedAt) {
   public static long cellOf(int partition, long writtenAt, boolean isTrusted, long acceptedAt) {
     long delay = partition < 0 ? 0 : Math.max(0, acceptedAt - Math.max(0, writtenAt));
     return (delay / Times.SECOND) << DELAY_SHIFT
-        | (long) ((partition + 1) & PARTITION_MASK) << 1
+        | (long) originOfPartition(partition) << 1
         | (isTrusted ? 1 : 0);
   }
 
   /** Negative for a posted row. */
   public int partition() {
-    return ((int) (cell >>> 1) & PARTITION_MASK) - 1;
+    return originOf(cell) - 1;
+  }
+
+  /** A cell's partition, as a number of 16 bits. */
+  public static int originOf(long cell) {
+    return (int) (cell >>> 1) & PARTITION_MASK;
+  }
+
+  public static int originOfPartition(int partition) {
+    return (partition + 1) & PARTITION_MASK;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.furrow.store.memory;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.rows.Postmark;
 import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -13,11 +14,16 @@ import java.util.Collection;
  * The entities of a memory table. One thread adds while any number read.
  *
  * <p>An entity is known by the address of its record: its {@link EntityHead}; a word with the low
- * half of its hash above the length of its key; and the key.
+ * half of its hash, its {@link #origin} and the length of its key; and the key.
  */
 final class MemEntities {
+  /** The origin of an entity whose rows have had several. */
+  private static final int MIXED = (1 << 17) - 1;
+
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int SHAPE = Long.BYTES;
+  private static final int LENGTH_BITS = 15;
+  private static final int LENGTH = (1 << LENGTH_BITS) - 1;
   private static final int KEY = 2 * Long.BYTES;
   private static final int LEAST_BYTES = KEY + Long.BYTES;
 
@@ -54,7 +60,7 @@ final class MemEntities {
 
   private boolean hasKey(int entity, byte[] key, int offset, int length) {
     long record = slabs.locate(entity);
-    boolean has = (int) NativeMemory.word(record + SHAPE) == length;
+    boolean has = (NativeMemory.word(record + SHAPE) & LENGTH) == length;
     for (int i = 0; has && i < length; i += Long.BYTES) {
       has = NativeMemory.word(record + KEY + i) == Buffer.paddedLongAt(key, offset + i, length - i);
     }
@@ -64,11 +70,13 @@ final class MemEntities {
   /**
    * @param absence what {@link #find} has just returned for it
    */
-  int add(int absence, long head, long hash, byte[] key, int keyOffset, int keyLength) {
+  int add(int absence, long head, long hash, int origin, byte[] key, int keyOffset, int keyLength) {
+    assert keyLength <= LENGTH;
     int entity = slabs.allocate(Math.max(LEAST_BYTES, KEY + keyLength));
     long record = slabs.locate(entity);
     NativeMemory.setWord(record, head);
-    NativeMemory.setWord(record + SHAPE, hash << Integer.SIZE | keyLength);
+    NativeMemory.setWord(
+        record + SHAPE, hash << Integer.SIZE | (long) origin << LENGTH_BITS | keyLength);
     for (int i = 0; i < keyLength; i += Long.BYTES) {
       NativeMemory.setWord(
           record + KEY + i, Buffer.paddedLongAt(key, keyOffset + i, keyLength - i));
@@ -120,6 +128,20 @@ final class MemEntities {
     NativeMemory.publish(slabs.locate(entity), head);
   }
 
+  /**
+   * The {@link Postmark#originOf origin} that all its rows share, or else a number that is none.
+   */
+  int origin(int entity) {
+    return (int) NativeMemory.word(slabs.locate(entity) + SHAPE) >>> LENGTH_BITS;
+  }
+
+  void addOrigin(int entity, int origin) {
+    if (origin(entity) != origin) {
+      long shape = slabs.locate(entity) + SHAPE;
+      NativeMemory.setWord(shape, NativeMemory.word(shape) | (long) MIXED << LENGTH_BITS);
+    }
+  }
+
   /** Reads a hash's slot, only to bring it into the processor's cache. */
   long touchSlot(long hash) {
     long[] table = slots;
@@ -153,8 +175,20 @@ final class MemEntities {
     return touched;
   }
 
-  /** For the writer: the entity that probably has a hash, or 0. */
-  int likely(long hash) {
+  /**
+   * For the writer: replaces hashes with the entities that probably have them, and counts those.
+   */
+  int toLikely(long[] hashes, int hashCount) {
+    int known = 0;
+    for (int i = 0; i < hashCount; i++) {
+      int entity = likely(hashes[i]);
+      hashes[known] = entity;
+      known += -entity >>> 31;
+    }
+    return known;
+  }
+
+  private int likely(long hash) {
     long[] table = slots;
     int slot = home(hash, table);
     int entity = 0;
@@ -194,7 +228,7 @@ final class MemEntities {
   }
 
   private int keyLength(int entity) {
-    return (int) NativeMemory.word(slabs.locate(entity) + SHAPE);
+    return (int) NativeMemory.word(slabs.locate(entity) + SHAPE) & LENGTH;
   }
 
   void appendKey(int entity, Buffer target) {

@@ -3,6 +3,10 @@ package dev.furrow.store.memory;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.Postmark;
+import dev.furrow.core.rows.ProvenanceColumn;
+import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.Texts;
 import dev.furrow.store.Block;
 import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.BlockSet;
@@ -13,6 +17,7 @@ import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.PackedRows;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.block.Rows;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -41,7 +46,9 @@ public final class MemTable implements Part {
   /** What even a table of one row keeps on the heap, mostly in buffers. */
   private static final long FIXED_BYTES = 12 << 10;
 
-  static final int[] SURVEYED = {Columns.TIME, Columns.ACCEPTED, Columns.KIND, Columns.ID};
+  static final int[] SURVEYED = {
+    Columns.TIME, Columns.ACCEPTED, Columns.KIND, Columns.ID, Columns.AVAILABLE
+  };
 
   private final long[] loadIds;
   private final int width;
@@ -164,12 +171,7 @@ public final class MemTable implements Part {
       distinct += row > 0 && run.hashes[row - 1] == run.hashes[row] ? 0 : 1;
     }
     long touched = entities.touchSlots(found, distinct);
-    int known = 0;
-    for (int i = 0; i < distinct; i++) {
-      int entity = entities.likely(found[i]);
-      found[known] = entity;
-      known += -entity >>> 31;
-    }
+    int known = entities.toLikely(found, distinct);
     touched += entities.toHeads(found, known);
     for (int i = 0; i < known; i++) {
       touched += chunks.touchNext(found[i]);
@@ -182,9 +184,13 @@ public final class MemTable implements Part {
     int entity = entities.find(hash, run.keys, run.keyStarts[row], run.keyLength(row));
     long head = entity < 0 ? EntityHead.ofChain(0) : entities.head(entity);
     head = chunks.append(isFull(head) ? seal(entity, head) : head, row, run.textBytes[row]);
+    int origin = Postmark.originOf(run.cell(Columns.AVAILABLE, row));
     if (entity < 0) {
-      entity = entities.add(entity, head, hash, run.keys, run.keyStarts[row], run.keyLength(row));
+      entity =
+          entities.add(
+              entity, head, hash, origin, run.keys, run.keyStarts[row], run.keyLength(row));
     } else {
+      entities.addOrigin(entity, origin);
       entities.publish(entity, head);
     }
     run.entities[row] = entity;
@@ -201,6 +207,39 @@ public final class MemTable implements Part {
   private long seal(int entity, long head) {
     int chain = chunks.gather(head, sealed.newest);
     return EntityHead.ofChain(sealed.add(chain, entities.keyOf(entity), width, dictionaries));
+  }
+
+  /**
+   * For the writer: compares the partitions of some records with those that their entities' rows
+   * here came from.
+   *
+   * @param absent gets the records whose entity has no row here
+   * @param foreign gets those whose entity has a row from elsewhere
+   */
+  public void compareOrigins(
+      RowBatch rows, ProvenanceColumn records, BitSet asked, BitSet absent, BitSet foreign) {
+    long[] found = new long[Math.min(rows.size(), RowRun.MAX_ROWS)];
+    Texts keys = rows.entities();
+    for (int from = 0; from < rows.size(); from += found.length) {
+      int count = Math.min(found.length, rows.size() - from);
+      for (int i = 0; i < count; i++) {
+        found[i] = rows.entityHash(from + i);
+      }
+      prefetched = entities.touchSlots(found, count);
+      prefetched += entities.toHeads(found, entities.toLikely(found, count));
+      for (int row = from; row < from + count; row++) {
+        if (!asked.get(row)) {
+          continue;
+        }
+        int entity =
+            entities.find(rows.entityHash(row), keys.bytes(), keys.offset(row), keys.length(row));
+        if (entity < 0) {
+          absent.set(row);
+        } else if (entities.origin(entity) != Postmark.originOfPartition(records.partition(row))) {
+          foreign.set(row);
+        }
+      }
+    }
   }
 
   /** For the writer: hands over a tail's rows since the last call, if there are any. */

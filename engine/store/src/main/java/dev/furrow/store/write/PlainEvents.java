@@ -118,7 +118,7 @@ final class PlainEvents {
   private BitSet contested(
       StoreTable table, ShardWrite entry, ProvenanceColumn records, BitSet plain, long now) {
     RowBatch rows = entry.rows();
-    Routing routing = routings.computeIfAbsent(table.id(), _ -> new Routing(table, budget));
+    Routing routing = routings.computeIfAbsent(table.id(), _ -> new Routing(table, budget, health));
     BitSet contested = routing.admit(entry, records, plain, now);
     if (!contested.isEmpty()) {
       keepRivalled(contested, rows, records, new RecentVersions(table, health, now), now);

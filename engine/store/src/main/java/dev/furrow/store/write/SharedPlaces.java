@@ -25,7 +25,7 @@ final class SharedPlaces {
     Long2IntMap lastRows = new Long2IntOpenHashMap(4 * asked.cardinality());
     lastRows.defaultReturnValue(NONE);
     BitSet found = new BitSet();
-    for (int row = 0, end = asked.length(); row < end; row++) {
+    for (int row = 0; askedBits != 0 && row < rows.size(); row++) {
       long place = placeOf(rows, row);
       if ((askedBits >>> place & 1) != 0) {
         int last = lastRows.put(place, row);
