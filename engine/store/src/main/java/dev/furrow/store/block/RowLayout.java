@@ -214,6 +214,20 @@ public final class RowLayout {
     return cell(column).of(bytes, row);
   }
 
+  /** Where in a row a column's lowest bit is. */
+  public int placeOf(int column) {
+    return places[column];
+  }
+
+  public int bitsOf(int column) {
+    return Long.bitCount(masks[column]);
+  }
+
+  /** The cell that a word has in its lowest bits. */
+  public long valueOf(int column, long word) {
+    return bases[column] + (word & masks[column]);
+  }
+
   /** Unpacks one row, to every {@code step}th place. */
   void unpack(byte[] bytes, int row, long[] cells, int start, int step) {
     for (int column = 0; column < places.length; column++) {

@@ -199,17 +199,25 @@ final class Chunks {
       copy(firstRowOf(chunk), known[EntityHead.layout(chunk)], firstRow, used, rows);
     }
     if (rows.size() > 0) {
-      copyTexts(rows);
+      if (EntityHead.hasText(head)) {
+        copyTexts(rows);
+      }
       rows.sort();
     }
     return true;
   }
 
-  private long lastAcceptedOf(long head) {
+  /** For a head that has rows. */
+  long lastAcceptedOf(long head) {
     RowLayout layout = layouts[EntityHead.layout(head)];
-    byte[] row = new byte[layout.rowBytes() + Long.BYTES];
-    NativeMemory.read(lastRowOf(head), row, 0, layout.rowBytes());
-    return layout.cell(row, 0, Columns.ACCEPTED);
+    long bit = Byte.SIZE * lastRowOf(head) + layout.placeOf(Columns.ACCEPTED);
+    // Only whole words that the cell lies in, since a slab may end with the row.
+    int shift = (int) (bit & 63);
+    long first = (bit >>> 6) * Long.BYTES;
+    int bits = layout.bitsOf(Columns.ACCEPTED);
+    long low = bits == 0 ? 0 : NativeMemory.word(first) >>> shift;
+    long high = shift + bits > Long.SIZE ? NativeMemory.word(first + Long.BYTES) << -shift : 0;
+    return layout.valueOf(Columns.ACCEPTED, low | high);
   }
 
   private static void copy(

@@ -17,13 +17,12 @@ import java.util.Collection;
  * half of its hash, its {@link #origin} and the length of its key; and the key.
  */
 final class MemEntities {
-  /** The origin of an entity whose rows have had several. */
-  private static final int MIXED = (1 << 17) - 1;
-
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int SHAPE = Long.BYTES;
   private static final int LENGTH_BITS = 15;
   private static final int LENGTH = (1 << LENGTH_BITS) - 1;
+  private static final long ORIGIN = 0xFFFFL << LENGTH_BITS;
+  private static final long HAD_OTHER_ORIGIN = 1L << 31;
   private static final int KEY = 2 * Long.BYTES;
   private static final int LEAST_BYTES = KEY + Long.BYTES;
 
@@ -128,18 +127,19 @@ final class MemEntities {
     NativeMemory.publish(slabs.locate(entity), head);
   }
 
-  /**
-   * The {@link Postmark#originOf origin} that all its rows share, or else a number that is none.
-   */
+  /** The {@linkplain Postmark#originOf origin} of its newest row. */
   int origin(int entity) {
-    return (int) NativeMemory.word(slabs.locate(entity) + SHAPE) >>> LENGTH_BITS;
+    return (int) (NativeMemory.word(slabs.locate(entity) + SHAPE) & ORIGIN) >>> LENGTH_BITS;
   }
 
-  void addOrigin(int entity, int origin) {
-    if (origin(entity) != origin) {
-      long shape = slabs.locate(entity) + SHAPE;
-      NativeMemory.setWord(shape, NativeMemory.word(shape) | (long) MIXED << LENGTH_BITS);
-    }
+  boolean hadOtherOrigin(int entity) {
+    return (NativeMemory.word(slabs.locate(entity) + SHAPE) & HAD_OTHER_ORIGIN) != 0;
+  }
+
+  void changeOrigin(int entity, int origin) {
+    long shape = slabs.locate(entity) + SHAPE;
+    long others = NativeMemory.word(shape) & ~ORIGIN;
+    NativeMemory.setWord(shape, others | HAD_OTHER_ORIGIN | (long) origin << LENGTH_BITS);
   }
 
   /** Reads a hash's slot, only to bring it into the processor's cache. */

@@ -73,6 +73,9 @@ public final class MemTable implements Part {
   private int firstRows;
   private int laterRows;
 
+  /** Each row that was accepted later has the origin of its entity's newest. */
+  private long formerOriginsThrough = Long.MIN_VALUE;
+
   private long rowCount;
   private boolean hasRetractions;
 
@@ -183,14 +186,17 @@ public final class MemTable implements Part {
     long hash = run.hashes[row];
     int entity = entities.find(hash, run.keys, run.keyStarts[row], run.keyLength(row));
     long head = entity < 0 ? EntityHead.ofChain(0) : entities.head(entity);
+    int origin = tail == null ? 0 : Postmark.originOf(run.cell(Columns.AVAILABLE, row));
+    if (entity >= 0 && entities.origin(entity) != origin) {
+      entities.changeOrigin(entity, origin);
+      formerOriginsThrough = Math.max(formerOriginsThrough, chunks.lastAcceptedOf(head));
+    }
     head = chunks.append(isFull(head) ? seal(entity, head) : head, row, run.textBytes[row]);
-    int origin = Postmark.originOf(run.cell(Columns.AVAILABLE, row));
     if (entity < 0) {
       entity =
           entities.add(
               entity, head, hash, origin, run.keys, run.keyStarts[row], run.keyLength(row));
     } else {
-      entities.addOrigin(entity, origin);
       entities.publish(entity, head);
     }
     run.entities[row] = entity;
@@ -213,11 +219,17 @@ public final class MemTable implements Part {
    * For the writer: compares the partitions of some records with those that their entities' rows
    * here came from.
    *
+   * @param since only the rows that were accepted from then on count
    * @param absent gets the records whose entity has no row here
-   * @param foreign gets those whose entity has a row from elsewhere
+   * @param foreign gets those whose entity may have a row from elsewhere
    */
   public void compareOrigins(
-      RowBatch rows, ProvenanceColumn records, BitSet asked, BitSet absent, BitSet foreign) {
+      RowBatch rows,
+      ProvenanceColumn records,
+      BitSet asked,
+      long since,
+      BitSet absent,
+      BitSet foreign) {
     long[] found = new long[Math.min(rows.size(), RowRun.MAX_ROWS)];
     Texts keys = rows.entities();
     for (int from = 0; from < rows.size(); from += found.length) {
@@ -235,7 +247,8 @@ public final class MemTable implements Part {
             entities.find(rows.entityHash(row), keys.bytes(), keys.offset(row), keys.length(row));
         if (entity < 0) {
           absent.set(row);
-        } else if (entities.origin(entity) != Postmark.originOfPartition(records.partition(row))) {
+        } else if (entities.origin(entity) != Postmark.originOfPartition(records.partition(row))
+            || (since <= formerOriginsThrough && entities.hadOtherOrigin(entity))) {
           foreign.set(row);
         }
       }

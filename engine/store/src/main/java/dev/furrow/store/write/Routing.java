@@ -116,7 +116,7 @@ final class Routing {
         if (!(part instanceof MemTable memory)) {
           return (BitSet) plain.clone();
         }
-        memory.compareOrigins(rows, records, plain, unsure, foreign);
+        memory.compareOrigins(rows, records, plain, since, unsure, foreign);
       }
       unsure.or(recent.parts().isEmpty() ? plain : foreign);
     }
