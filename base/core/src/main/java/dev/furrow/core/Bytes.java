@@ -18,6 +18,11 @@ public final class Bytes {
     return (int) crc.getValue();
   }
 
+  /** How many bytes {@link Writer#varint} takes. */
+  public static int varintBytes(long value) {
+    return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
   /** Appends to a growing array. */
   public static final class Writer {
     private ByteBuffer buffer;
@@ -88,6 +93,11 @@ public final class Bytes {
 
     public byte[] toArray() {
       return Arrays.copyOf(buffer.array(), buffer.position());
+    }
+
+    /** The same for a writer that is done with. One that is just full gives its own array. */
+    public byte[] finish() {
+      return buffer.hasRemaining() ? toArray() : buffer.array();
     }
   }
 

@@ -60,12 +60,21 @@ record Frame(int type, long call, byte[] body) {
   }
 
   void writeTo(ByteBuffer out) {
-    out.putInt(body.length).put((byte) type).putLong(call).put(body);
+    writeHeaderTo(out).put(body);
+  }
+
+  ByteBuffer writeHeaderTo(ByteBuffer out) {
+    return out.putInt(body.length).put((byte) type).putLong(call);
   }
 
   /** Length, type, call, body. Until the peer has proved itself, only small frames pass. */
   static final class Codec extends ByteToMessageCodec<Frame> {
     private int maxBodyBytes = 1_024;
+
+    /** Its bytes go to its body as they come, so that Netty need not gather them first. */
+    private @Nullable Frame arriving;
+
+    private int arrivedBytes;
 
     void trustPeer() {
       maxBodyBytes = Transport.MAX_BODY_BYTES;
@@ -80,20 +89,28 @@ record Frame(int type, long call, byte[] body) {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-      if (in.readableBytes() < HEADER_BYTES) {
-        return;
+      if (arriving == null && in.readableBytes() >= HEADER_BYTES) {
+        arriving = readHeader(in);
+        arrivedBytes = 0;
       }
-      int length = in.getInt(in.readerIndex());
+      if (arriving instanceof Frame frame) {
+        int length = Math.min(in.readableBytes(), frame.body.length - arrivedBytes);
+        in.readBytes(frame.body, arrivedBytes, length);
+        arrivedBytes += length;
+        if (arrivedBytes == frame.body.length) {
+          arriving = null;
+          out.add(frame);
+        }
+      }
+    }
+
+    private Frame readHeader(ByteBuf in) {
+      int length = in.readInt();
       if (length < 0 || length > maxBodyBytes) {
         in.skipBytes(in.readableBytes());
         throw FurrowException.badInput("a frame of " + length + " bytes is over the limit");
       }
-      if (in.readableBytes() >= HEADER_BYTES + length) {
-        in.skipBytes(Integer.BYTES);
-        Frame frame = new Frame(in.readUnsignedByte(), in.readLong(), new byte[length]);
-        in.readBytes(frame.body);
-        out.add(frame);
-      }
+      return new Frame(in.readUnsignedByte(), in.readLong(), new byte[length]);
     }
   }
 }

@@ -46,7 +46,7 @@ final class FrameWriter {
       sendWaiting();
     }
     if (frame.bytes() > SocketWriter.MOST_BYTES) {
-      channel.writeAndFlush(frame, channel.voidPromise());
+      sendInPieces(frame);
       return;
     }
     waiting.add(frame);
@@ -70,6 +70,24 @@ final class FrameWriter {
     waiting.forEach(frame -> frame.writeTo(message));
     waiting.clear();
     waitingBytes = 0;
+    send(message);
+  }
+
+  /** Each piece is encrypted and sent while it is in the processor's cache. */
+  private void sendInPieces(Frame frame) {
+    byte[] body = frame.body();
+    for (int sent = 0; sent < body.length; ) {
+      ByteBuffer piece = SocketWriter.begin(SocketWriter.MOST_BYTES);
+      if (sent == 0) {
+        frame.writeHeaderTo(piece);
+      }
+      int length = Math.min(piece.remaining(), body.length - sent);
+      send(piece.put(body, sent, length));
+      sent += length;
+    }
+  }
+
+  private void send(ByteBuffer message) {
     // The descriptor of a closed channel may already be another's.
     if (channel.isActive() && socket.send(message) instanceof ChannelFuture rest) {
       rest.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);

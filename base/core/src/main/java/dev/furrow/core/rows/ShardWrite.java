@@ -6,6 +6,7 @@ import dev.furrow.core.HashRange;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -294,14 +295,21 @@ public record ShardWrite(
   }
 
   public static ShardWrite decode(byte[] bytes) {
+    return decode(ByteBuffer.wrap(bytes));
+  }
+
+  /** It reads to the buffer's end, and keeps its array. */
+  public static ShardWrite decode(ByteBuffer bytes) {
     Bytes.Reader in = new Bytes.Reader(bytes);
     RowBatch sealedChanges =
-        bytes.length > 0 && bytes[0] == WITH_SEALED
+        nextOf(bytes) == WITH_SEALED
             ? RowBatch.decode(in.expectVersion(WITH_SEALED, "a shard write").sized())
             : RowBatch.EMPTY;
-    boolean hasId = in.remaining() > 0 && bytes[bytes.length - in.remaining()] == WITH_ID;
-    WriteId id = hasId ? WriteId.readFrom(in.expectVersion(WITH_ID, "a shard write")) : null;
-    int first = in.remaining() > 0 ? bytes[bytes.length - in.remaining()] : VERSION;
+    WriteId id =
+        nextOf(bytes) == WITH_ID
+            ? WriteId.readFrom(in.expectVersion(WITH_ID, "a shard write"))
+            : null;
+    int first = nextOf(bytes);
     int version = first >= FIRST_VERSION ? Math.min(first, VERSION) : VERSION;
     in.expectVersion(version, "a shard write");
     int fieldsKnown = version >= FOURTH_VERSION ? in.count() : 0;
@@ -328,6 +336,10 @@ public record ShardWrite(
         riders,
         id,
         sealedChanges);
+  }
+
+  private static int nextOf(ByteBuffer bytes) {
+    return bytes.hasRemaining() ? bytes.get(bytes.position()) : VERSION;
   }
 
   private static List<LaneMark> readMarks(int version, Bytes.Reader in) {

@@ -31,15 +31,18 @@ final class PackedEntry {
     return out.array();
   }
 
-  /** The encoded writes of any entry, packed or not. */
-  static List<byte[]> writesOf(byte[] payload) {
+  /** The encoded writes of any entry, packed or not, where they lie. */
+  static List<ByteBuffer> writesOf(byte[] payload) {
     if (payload.length == 0 || payload[0] != MARK) {
-      return List.of(payload);
+      return List.of(ByteBuffer.wrap(payload));
     }
     Bytes.Reader in = new Bytes.Reader(payload).expectVersion(MARK, "a packed entry");
-    List<byte[]> writes = new ArrayList<>();
+    List<ByteBuffer> writes = new ArrayList<>();
     while (in.remaining() > 0) {
-      writes.add(in.raw(in.int32()));
+      int length = in.int32();
+      ByteBuffer rest = in.require(length);
+      writes.add(rest.slice(rest.position(), length));
+      rest.position(rest.position() + length);
     }
     if (writes.size() < 2) {
       throw FurrowException.badInput("a packed entry holds fewer than two writes");

@@ -18,11 +18,19 @@ public final class MessageCodec {
 
   private MessageCodec() {}
 
-  /** An upper bound on a message's encoded size. */
+  /** An upper bound on a message's encoded size. It is exact for appends, which so need no copy. */
   public static int sizeOf(Message message) {
+    if (message instanceof Message.Append(int shard, Entry entry)) {
+      int length = entry.payload().length;
+      return Bytes.varintBytes(shard)
+          + 1
+          + Bytes.varintBytes(entry.epoch())
+          + Bytes.varintBytes(entry.position())
+          + Bytes.varintBytes(length)
+          + length;
+    }
     return 48
         + switch (message) {
-          case Message.Append append -> append.entry().payload().length;
           case Message.Supply supply ->
               supply.entries().stream().mapToInt(entry -> entry.payload().length + 32).sum()
                   + 32 * supply.cuts().size();
@@ -31,7 +39,7 @@ public final class MessageCodec {
   }
 
   public static byte[] encode(List<Message> messages) {
-    Bytes.Writer out = new Bytes.Writer(messages.stream().mapToInt(MessageCodec::sizeOf).sum());
+    Bytes.Writer out = new Bytes.Writer(1 + messages.stream().mapToInt(MessageCodec::sizeOf).sum());
     out.int8(VERSION);
     for (Message message : messages) {
       out.varint(message.shard());
@@ -50,7 +58,7 @@ public final class MessageCodec {
         case Message.Offer m -> out.int8(OFFER).varint(m.position());
       }
     }
-    return out.toArray();
+    return out.finish();
   }
 
   public static List<Message> decode(byte[] bytes) {

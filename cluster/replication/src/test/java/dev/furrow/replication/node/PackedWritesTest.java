@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.parse.DefinitionParser;
 import dev.furrow.catalog.parse.SourceFile;
+import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -177,16 +178,22 @@ class PackedWritesTest {
       List<byte[]> writes =
           random.ints(random.nextInt(1, 5), 0, 9).mapToObj(n -> row(n, n, 9).encode()).toList();
       byte[] entry = PackedEntry.of(writes);
-      assertThat(PackedEntry.writesOf(entry)).containsExactlyElementsOf(writes);
+      assertThat(writesOf(entry)).containsExactlyElementsOf(writes);
 
       byte[] damaged = Arrays.copyOf(entry, random.nextInt(1, entry.length + 1));
       damaged[random.nextInt(Math.min(6, damaged.length))] = (byte) random.nextInt();
       try {
-        assertThat(PackedEntry.of(PackedEntry.writesOf(damaged))).isEqualTo(damaged);
+        assertThat(PackedEntry.of(writesOf(damaged))).isEqualTo(damaged);
       } catch (FurrowException refusal) {
         assertThat(refusal.code()).isEqualTo(ErrorCode.BAD_INPUT);
       }
     }
+  }
+
+  private static List<byte[]> writesOf(byte[] entry) {
+    return PackedEntry.writesOf(entry).stream()
+        .map(write -> new Bytes.Reader(write).raw(write.remaining()))
+        .toList();
   }
 
   private static ShardWrite row(long amount, long fromOffset, long toOffset) {
