@@ -1,5 +1,7 @@
 package dev.furrow.timeline.placement;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.NodeRecord;
@@ -37,6 +39,12 @@ public final class Placer {
 
   private static final Duration MAX_PATIENCE = Duration.ofSeconds(8);
 
+  /** A node that has kept up for so long has room for a late primary's shard. */
+  private static final Duration AT_EASE_AFTER = Duration.ofSeconds(2);
+
+  /** A late primary that another copy has outdone for so long is no matter of chance. */
+  private static final Duration OUTDONE_FOR = Duration.ofSeconds(10);
+
   /** The first nodes up should not get all the primaries, so this long must pass with no more. */
   private static final Duration FIRST_START_WAIT = Duration.ofSeconds(5);
 
@@ -60,6 +68,7 @@ public final class Placer {
     Duration epochSince = Duration.ZERO;
     Duration patience = FIRST_PATIENCE;
     Duration hadMajorityAt = Duration.ZERO;
+    @Nullable Duration outdoneSince;
 
     /** Its position at the last improvement; a copy that holds this much is keeping up. */
     long caughtUpAt = Long.MAX_VALUE;
@@ -170,8 +179,12 @@ public final class Placer {
   }
 
   private boolean keepsUp(String node) {
+    return hasKeptUpFor(RECOVERY_TIME, node);
+  }
+
+  private boolean hasKeptUpFor(Duration span, String node) {
     Duration since = behindAt.get(node);
-    return since == null || roster.now().minus(since).compareTo(RECOVERY_TIME) >= 0;
+    return since == null || roster.now().minus(since).compareTo(span) >= 0;
   }
 
   /** Whether shards may need this node to reach a majority, so that it keeps what it has. */
@@ -241,10 +254,11 @@ public final class Placer {
       List<String> members = placement.members();
       if (primaries.isGone(epoch)) {
         probation.noteFailed(epoch);
-        return newEpoch(placement, primaries.best(placement.shard(), members), members);
+        return primaries.areStillStarting(placement)
+            ? null
+            : newEpoch(placement, primaries.best(placement.shard(), members), members);
       }
-      String abler =
-          age(watch).compareTo(watch.patience) >= 0 ? primaries.abler(placement, epoch) : null;
+      String abler = successor(placement, epoch, watch);
       if (abler == null) {
         return null;
       }
@@ -253,6 +267,29 @@ public final class Placer {
         watch.patience = watch.patience.multipliedBy(2);
       }
       return newEpoch(placement, abler, members);
+    }
+
+    /**
+     * When all nodes are busy, each lags on some shard by turns, and a handover only adds to that.
+     * So a primary that is merely late gives way to a node that is late nowhere, or else only once
+     * it has been outdone for a long time on end.
+     */
+    private @Nullable String successor(ShardPlacement placement, Epoch epoch, Watch watch) {
+      String abler =
+          age(watch).compareTo(watch.patience) >= 0
+              ? primaries.abler(placement, epoch, _ -> true)
+              : null;
+      if (abler == null || !primaries.isOnlyLate(placement.shard(), epoch)) {
+        watch.outdoneSince = null;
+        return abler;
+      }
+      watch.outdoneSince = requireNonNullElse(watch.outdoneSince, roster.now());
+      return roster.now().minus(watch.outdoneSince).compareTo(OUTDONE_FOR) >= 0
+          ? abler
+          : primaries.abler(
+              placement,
+              epoch,
+              node -> hasKeptUpFor(AT_EASE_AFTER, node) && !primaries.isLateAnywhere(node));
     }
 
     @Nullable PlacementStep reform(ShardPlacement placement, Watch watch, long cut) {

@@ -8,7 +8,9 @@ import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class Primaries {
   private final Roster roster;
   private final IntToLongFunction recentCuts;
   private final NameCounts led = new NameCounts();
+  private @Nullable Set<String> late;
 
   /**
    * @param recentCuts each shard's position half a second ago. What copies say beyond that differs
@@ -51,10 +54,11 @@ final class Primaries {
   }
 
   /**
-   * The live member that is healthy, is not slow, lags least, holds most and leads fewest, in that
-   * order.
+   * The live member that is healthy, is not slow, lags least, holds most and leads fewest others,
+   * in that order.
    */
   @Nullable String best(int shard, List<String> members) {
+    String present = catalog.placement(shard).primary();
     return members.stream()
         .filter(node -> roster.isLive(node) && catalog.findNode(node) != null)
         .min(
@@ -64,12 +68,17 @@ final class Primaries {
                 .thenComparingLong(
                     node -> -Math.min(held(node, shard), recentCuts.applyAsLong(shard)))
                 .thenComparing(this::isDraining)
-                .thenComparingInt(led::of))
+                .thenComparingInt(node -> led.of(node) - (node.equals(present) ? 1 : 0))
+                .thenComparing(node -> !node.equals(present)))
         .orElse(null);
   }
 
-  /** A member that can do what the primary can't: reach a majority, start the epoch or keep up. */
-  @Nullable String abler(ShardPlacement placement, Epoch epoch) {
+  /**
+   * A member that can do what the primary can't: reach a majority, start the epoch or keep up.
+   *
+   * @param mayLead the nodes to choose from
+   */
+  @Nullable String abler(ShardPlacement placement, Epoch epoch, Predicate<String> mayLead) {
     int shard = placement.shard();
     String primary = epoch.primary();
     boolean lacksData = held(primary, shard) < epoch.start();
@@ -78,7 +87,9 @@ final class Primaries {
       return null;
     }
     String other =
-        best(shard, placement.members().stream().filter(m -> !m.equals(primary)).toList());
+        best(
+            shard,
+            placement.members().stream().filter(m -> !m.equals(primary)).filter(mayLead).toList());
     boolean hasMajority =
         placement.members().stream().filter(roster::isLive).count() >= placement.majority();
     boolean helps =
@@ -89,6 +100,36 @@ final class Primaries {
                     ? held(other, shard) >= epoch.start()
                     : !roster.isSlow(other) && isCurrent(other, shard, epoch.start())));
     return hasMajority && helps ? other : null;
+  }
+
+  /** Whether all that is known against a primary is that its copy lags, or is still opening. */
+  boolean isOnlyLate(int shard, Epoch epoch) {
+    String primary = epoch.primary();
+    return !roster.holdsUpStreams(primary)
+        && (roster.report(primary, shard) == null || holds(primary, shard, epoch.start()));
+  }
+
+  /** Whether one of the node's copies lags, or is still opening. */
+  boolean isLateAnywhere(String node) {
+    if (late == null) {
+      late = new HashSet<>();
+      for (ShardPlacement placement : catalog.placements()) {
+        placement.members().stream()
+            .filter(member -> lag(member, placement.shard()) > CURRENT_MILLIS)
+            .forEach(late::add);
+      }
+    }
+    return late.contains(node);
+  }
+
+  /**
+   * Whether to wait for the other members before naming a primary. No copy could take a write yet,
+   * and the first node up would get every shard.
+   */
+  boolean areStillStarting(ShardPlacement placement) {
+    List<String> members = placement.members();
+    return members.stream().noneMatch(node -> isHealthy(node, placement.shard()))
+        && members.stream().anyMatch(node -> !roster.isLive(node) && !roster.isDead(node));
   }
 
   /**

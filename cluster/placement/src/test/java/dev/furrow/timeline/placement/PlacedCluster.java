@@ -65,6 +65,12 @@ final class PlacedCluster {
   /** Whether a node's new copy of a shard has yet to get all of a peer's store. */
   BiPredicate<String, Integer> isCopying = (node, _) -> restoring.contains(node);
 
+  /** Whether a node's copy of a shard lags by 2 s, whatever its others do. */
+  BiPredicate<String, Integer> isLate = (_, _) -> false;
+
+  /** Whether a node has yet to open its copy of a shard, and so says nothing of it. */
+  BiPredicate<String, Integer> isOpening = (_, _) -> false;
+
   Runnable afterEachChange = () -> {};
 
   private final Registry registry = new Registry();
@@ -184,7 +190,7 @@ final class PlacedCluster {
                     catalog().shardMap().childrenOf(parent.shard()).stream()
                         .map(parent::inheritedBy));
     return Stream.concat(placements().stream(), buds)
-        .filter(placement -> placement.hosts(node))
+        .filter(placement -> placement.hosts(node) && !isOpening.test(node, placement.shard()))
         .map(
             p -> {
               boolean noRoom = cramped.contains(node) && p.learners().contains(node);
@@ -200,7 +206,7 @@ final class PlacedCluster {
                   0,
                   held,
                   held,
-                  lags.getOrDefault(node, 0L),
+                  isLate.test(node, p.shard()) ? 2_000 : lags.getOrDefault(node, 0L),
                   !failing && !unbuilt && !cutOff,
                   failing);
             })

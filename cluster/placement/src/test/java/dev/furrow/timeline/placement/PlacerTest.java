@@ -241,6 +241,52 @@ class PlacerTest {
   }
 
   @Test
+  void primariesStayWhileAllNodesLagByTurns() {
+    var cluster = new PlacedCluster(3, 0, 12);
+    cluster.write();
+    List<ShardPlacement> before = cluster.placements();
+    for (int turn = 0; turn < 30; turn++) {
+      int shift = turn;
+      cluster.isLate = (node, shard) -> (node.charAt(1) + shard / 3 + shift) % 3 == 0;
+      cluster.run(ofSeconds(2));
+    }
+    assertThat(cluster.placements()).isEqualTo(before);
+  }
+
+  @Test
+  void onBusyNodesAPrimaryGivesWayOnceItsCopyHasLongBeenTheLateOne() {
+    var cluster = new PlacedCluster(3, 0, 12);
+    cluster.write();
+    String primary = cluster.catalog().placement(0).primary();
+    cluster.isLate = (node, shard) -> shard == 1 || (shard == 0 && node.equals(primary));
+    cluster.run(ofSeconds(9));
+    assertThat(cluster.catalog().placement(0).primary()).isEqualTo(primary);
+    cluster.run(ofSeconds(2));
+    assertThat(cluster.catalog().placement(0).primary()).isNotEqualTo(primary);
+  }
+
+  @Test
+  void afterARestartOfAllNodesEachShardGetsOnePrimaryAndEachNodeItsShare() {
+    var cluster = new PlacedCluster(3, 0, 12);
+    cluster.write();
+    cluster.isOpening = (_, _) -> true;
+    cluster.kill("n1");
+    cluster.kill("n2");
+    cluster.start("n0");
+    cluster.elect(_ -> Duration.ZERO);
+    cluster.run(ofMillis(500));
+    cluster.start("n1");
+    cluster.start("n2");
+    for (int second = 0; second <= 12; second++) {
+      int opened = second;
+      cluster.isOpening = (node, shard) -> (node.charAt(1) * 4 + shard) % 12 >= opened;
+      cluster.run(ofSeconds(1));
+    }
+    assertThat(spread(cluster, cluster::led)).isZero();
+    assertThat(cluster.placements()).allMatch(placement -> placement.epochNumber() == 2);
+  }
+
+  @Test
   void aPrimaryThatIsCutOffFromItsCopiesOrLacksDataIsReplaced() {
     var cluster = new PlacedCluster(3, 0, 12);
     cluster.write();
