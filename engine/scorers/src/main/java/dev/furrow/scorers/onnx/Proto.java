@@ -16,10 +16,28 @@ import org.jspecify.annotations.Nullable;
  * A protobuf message, read in place and lazily, so that no file takes more heap than its own size.
  * Reading a malformed one throws {@link UncheckedIOException}.
  */
-record Proto(ByteString bytes) {
+final class Proto {
+  /** A smaller message is searched from its start for each field. */
+  private static final int INDEXED_BYTES = 4096;
+
+  private static final int INDEXED_FIELDS = 32;
+
+  private final ByteString bytes;
+
+  /** For each field, where its first occurrence starts and its last one ends. */
+  private int @Nullable [] bounds;
+
+  Proto(ByteString bytes) {
+    this.bytes = bytes;
+  }
+
+  ByteString bytes() {
+    return bytes;
+  }
+
   /** Each occurrence of a field that is a message or a text. */
   Stream<Proto> all(int field) {
-    Cursor cursor = new Cursor(bytes, field);
+    Cursor cursor = new Cursor(stretchOf(field), field);
     return Stream.generate(cursor::nextPart).takeWhile(Objects::nonNull).map(Proto::new);
   }
 
@@ -37,7 +55,7 @@ record Proto(ByteString bytes) {
   }
 
   LongStream numbers(int field) {
-    Cursor cursor = new Cursor(bytes, field);
+    Cursor cursor = new Cursor(stretchOf(field), field);
     return Stream.generate(
             () -> cursor.next(WireFormat.WIRETYPE_VARINT, CodedInputStream::readInt64))
         .takeWhile(Objects::nonNull)
@@ -51,7 +69,7 @@ record Proto(ByteString bytes) {
   }
 
   private Stream<Float> eachFloat(int field) {
-    Cursor cursor = new Cursor(bytes, field);
+    Cursor cursor = new Cursor(stretchOf(field), field);
     return Stream.generate(
             () -> cursor.next(WireFormat.WIRETYPE_FIXED32, CodedInputStream::readFloat))
         .takeWhile(Objects::nonNull);
@@ -72,6 +90,37 @@ record Proto(ByteString bytes) {
   boolean hasValidTexts(int... fields) {
     return IntStream.of(fields)
         .allMatch(field -> all(field).allMatch(text -> text.bytes.isValidUtf8()));
+  }
+
+  /** The part of the message with all of a field. A tree model's columns each list every node. */
+  private ByteString stretchOf(int field) {
+    if (bytes.size() < INDEXED_BYTES || field >= INDEXED_FIELDS) {
+      return bytes;
+    }
+    if (bounds == null) {
+      bounds = findBounds();
+    }
+    return bytes.substring(bounds[2 * field], bounds[2 * field + 1]);
+  }
+
+  private int[] findBounds() {
+    int[] found = new int[2 * INDEXED_FIELDS];
+    CodedInputStream in = bytes.newCodedInput();
+    try {
+      for (int start = 0, tag; (tag = in.readTag()) != 0; start = in.getTotalBytesRead()) {
+        in.skipField(tag);
+        int field = WireFormat.getTagFieldNumber(tag);
+        if (field < INDEXED_FIELDS) {
+          if (found[2 * field + 1] == 0) {
+            found[2 * field] = start;
+          }
+          found[2 * field + 1] = in.getTotalBytesRead();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return found;
   }
 
   private interface Scalar<T> {
