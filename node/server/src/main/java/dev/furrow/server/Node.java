@@ -295,6 +295,8 @@ final class Node implements AutoCloseable {
     PeerMeters.bind(metrics, transport, shards);
     transport.carryRequestsOn(http.crew());
     timeline.start();
+    // The registry opens and elects its leader meanwhile.
+    shards.start();
     LOG.info("Node {} of {} has started", self, self.cluster());
   }
 

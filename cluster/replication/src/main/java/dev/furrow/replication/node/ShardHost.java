@@ -102,6 +102,7 @@ public final class ShardHost implements Shards, AutoCloseable {
   }
 
   private final Path shardsFolder;
+  private final Transport transport;
   private final Storage storage;
   private final Runnable reportSoon;
   private final ShardPeers peers;
@@ -133,7 +134,7 @@ public final class ShardHost implements Shards, AutoCloseable {
   private volatile long loggedRecords;
   private boolean reportIsDue;
 
-  /** Reads the write-ahead log. Stores open once the first update says which ones are wanted. */
+  /** It takes updates and calls, which wait until it has {@linkplain #start started}. */
   public ShardHost(
       String node,
       long processId,
@@ -144,6 +145,7 @@ public final class ShardHost implements Shards, AutoCloseable {
       Options options)
       throws IOException {
     this.shardsFolder = Files.createDirectories(DataPlace.SHARDS.in(dataFolder));
+    this.transport = transport;
     this.storage = storage;
     this.reportSoon = reportSoon;
     peers = new ShardPeers(node, transport);
@@ -165,12 +167,19 @@ public final class ShardHost implements Shards, AutoCloseable {
             walFolder, options.retainedLogBytes(), options.tick(), options.disk(), this::onSync);
     replicas = new Replicas(new RealEnvironment(processId), shardsOnDisk());
     packer = new EntryPacker(replicas::write);
-    wal.start(replicas);
     IntSupplier shardCount = () -> peers.catalog().placements().size();
     queuedStreamed = new ShardBudget(options.queuedBytes(), shardCount);
     queuedStaged = new ShardBudget(options.queuedBytes(), shardCount);
+  }
+
+  /**
+   * Reads the write-ahead log, which takes seconds. Stores open once the first update says which
+   * ones are wanted.
+   */
+  public void start() throws IOException {
+    wal.start(replicas);
     turns.start();
-    listen(transport);
+    listen();
   }
 
   private List<Integer> shardsOnDisk() throws IOException {
@@ -183,7 +192,7 @@ public final class ShardHost implements Shards, AutoCloseable {
     }
   }
 
-  private void listen(Transport transport) {
+  private void listen() {
     for (MessageType type :
         List.of(MessageType.SHARD_SIGNALS, MessageType.SHARD_APPENDS, MessageType.SHARD_SUPPLIES)) {
       transport.on(type, this::onMessages);

@@ -22,7 +22,7 @@ final class Turns implements Executor {
   private static final int TASKS_PER_TURN = 128;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean taken = new AtomicBoolean();
+  private final AtomicBoolean taken = new AtomicBoolean(true);
   private final Thread own = Thread.ofPlatform().name("shards").daemon().unstarted(this::run);
   private final Runnable tick;
   private final Runnable endOfTurn;
@@ -42,7 +42,9 @@ final class Turns implements Executor {
     this.endOfTurn = endOfTurn;
   }
 
+  /** Tasks wait until then. */
   void start() {
+    taken.set(false);
     own.start();
   }
 

@@ -12,7 +12,7 @@ import dev.furrow.replication.wal.LogRecord.Payload;
 import dev.furrow.replication.wal.LogRecord.Unwritten;
 import dev.furrow.replication.wal.LogRecord.UnwrittenCut;
 import dev.furrow.replication.wal.LogRecord.UnwrittenEntry;
-import java.io.BufferedInputStream;
+import dev.furrow.store.bytes.DirectInput;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -57,7 +57,7 @@ final class LogFile implements Closeable {
     LogFile file = new LogFile(path, FileChannel.open(path, READ, WRITE));
     file.lastSequence = lastSequence;
     file.syncedBytes = file.channel.size();
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(path), READ_BYTES)) {
+    try (InputStream in = new DirectInput(path)) {
       // A killed process leaves writes that can be read, and yet would not survive a power cut.
       disk.sync(file.channel);
       long intact = file.hasPreamble(in) ? file.replay(in, recovery) : 0;
@@ -97,6 +97,7 @@ final class LogFile implements Closeable {
   private long replay(InputStream in, Journal.Recovery recovery) throws IOException {
     long offset = PREAMBLE_BYTES;
     byte[] bytes = new byte[LogRecord.HEADER_BYTES];
+    byte[] content = new byte[0];
     while (in.readNBytes(bytes, 0, bytes.length) == bytes.length) {
       long payloadAt = offset + bytes.length;
       switch (LogRecord.read(bytes)) {
@@ -106,9 +107,9 @@ final class LogFile implements Closeable {
         }
         case EntryHeader header when payloadAt + header.size() <= syncedBytes -> {
           // A payload's checksum is verified when it is used, and here, before it is vouched for.
-          byte[] content = new byte[header.size()];
-          in.readNBytes(content, 0, content.length);
-          if (LogRecord.checksum(ByteBuffer.wrap(content)) == header.checksum()) {
+          content = content.length < header.size() ? new byte[header.size()] : content;
+          int length = in.readNBytes(content, 0, header.size());
+          if (LogRecord.checksum(ByteBuffer.wrap(content, 0, length)) == header.checksum()) {
             Payload payload = new Payload(++lastSequence, header.size(), null);
             payload.writtenAt(this, payloadAt, header.checksum());
             recovery.recover(header.shard(), header.epoch(), header.position(), payload);

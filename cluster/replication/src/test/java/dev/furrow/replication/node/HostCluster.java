@@ -100,6 +100,7 @@ final class HostCluster implements AutoCloseable {
             retainedLogBytes, queuedBytes, auditInterval, Duration.ofMillis(25), disk(name), null);
     long id = ++lastProcessId;
     var host = new ShardHost(name, id, dataOf(name), transport, storage, () -> {}, options);
+    host.start();
     var fed = new FedCatalog(dataOf(name));
     storage.beforeManifestsChange(fed::keep);
     running.put(name, new Running(id, transport, storage, host, new Feed(), fed));

@@ -19,6 +19,7 @@ public final class Workers implements AutoCloseable {
   private final FairPool slow;
   private final FairPool heavy;
   private final FairPool planning;
+  private final FairPool artifacts;
   private final AnswerMemory answers = new AnswerMemory();
 
   public Workers() {
@@ -35,6 +36,8 @@ public final class Workers implements AutoCloseable {
     slow = apart("slow", Math.max(4, cores / 2));
     heavy = FairPool.patient(Passes.AT_ONCE, SLOW_LINE, Background.BULK.threads("heavy"));
     planning = FairPool.patient(2, 4, SLOW_LINE, Background.BULK.threads("plan"));
+    artifacts =
+        FairPool.patient(1, SLOW_LINE, Thread.ofPlatform().name("artifact-", 1).daemon().factory());
   }
 
   /** Threads of its own for something that may be slow, so that it holds up nothing else. */
@@ -69,6 +72,11 @@ public final class Workers implements AutoCloseable {
     return planning;
   }
 
+  /** For reading models' files. It does not yield, since scores and rollbacks wait for those. */
+  public FairPool artifacts() {
+    return artifacts;
+  }
+
   public AnswerMemory answers() {
     return answers;
   }
@@ -96,5 +104,6 @@ public final class Workers implements AutoCloseable {
     slow.close();
     heavy.close();
     planning.close();
+    artifacts.close();
   }
 }

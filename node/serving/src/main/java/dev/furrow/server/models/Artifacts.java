@@ -23,6 +23,6 @@ public final class Artifacts {
         shards,
         calls,
         ShardCalls.Pace.BACKGROUND,
-        workers.heavy());
+        workers.artifacts());
   }
 }
