@@ -3,11 +3,14 @@ package dev.furrow.timeline;
 import static dev.furrow.timeline.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.furrow.net.MessageType;
 import dev.furrow.timeline.leader.RegistryReplica;
 import dev.furrow.timeline.placement.Symptom;
+import dev.furrow.timeline.recovery.Voter;
 import dev.furrow.timeline.threads.Loop;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Leaders that are up, and can't do their job or misjudge who else is. */
@@ -66,6 +71,44 @@ class UnfitLeaderTest {
       syncs.set(Duration.ZERO);
       await().atMost(PATIENCE).until(() -> slow.timeline.slowNodes().isEmpty());
     }
+  }
+
+  /** The others sync in time, so entries are committed, and only its own log shows the fault. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void soIsOneWhoseOwnSyncsTakeASecond() throws Exception {
+    try (var cluster = new TestCluster(root, 3).startAll()) {
+      cluster.awaitOpenGates();
+      TestNode slow = cluster.leader();
+      TestNode other = cluster.nodesBut(slow).getFirst();
+      Voter member =
+          slow.timeline.voters().stream()
+              .filter(voter -> voter.node().equals(slow.name))
+              .findAny()
+              .orElseThrow();
+      Process tracer = delaySyncsOf(member);
+      try {
+        await().atMost(PATIENCE).until(() -> !slow.timeline.isLeader() || !tracer.isAlive());
+        assumeTrue(tracer.isAlive(), "this needs strace, and the right to trace");
+        await().atMost(PATIENCE).until(() -> other.timeline.slowNodes().containsKey(slow.name));
+      } finally {
+        tracer.destroy();
+      }
+      await().atMost(PATIENCE).until(() -> other.timeline.slowNodes().isEmpty());
+    }
+  }
+
+  /** Ratis names its threads for the member, and Linux keeps the start of each name. */
+  private Process delaySyncsOf(Voter member) throws IOException {
+    String script =
+        """
+        threads=$(grep -lxF "$1" /proc/$PPID/task/*/comm | cut -d/ -f5)
+        exec strace --attach="$threads" --trace=fsync,fdatasync --inject=fsync,fdatasync:delay_exit=1s
+        """;
+    String name = (member + "@").substring(0, 15);
+    return new ProcessBuilder("sh", "-c", script, "sh", name)
+        .redirectError(root.resolve("strace.log").toFile())
+        .start();
   }
 
   @Test

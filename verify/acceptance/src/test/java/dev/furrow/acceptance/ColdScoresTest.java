@@ -12,6 +12,7 @@ import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import dev.furrow.local.LocalNode;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -49,6 +50,7 @@ class ColdScoresTest {
   void scoresFromDiskAreRightAndNeedNoWorker() throws Exception {
     try (FurrowClient client = fill(Owner.of(CLUSTER))) {
       restartWithNothingCached();
+      assertThatEachNodeWarmedUpBeforeItWasReady();
       List<URI> nodes = CLUSTER.nodes().urls().stream().map(URI::create).toList();
       for (URI node : nodes) {
         await()
@@ -73,6 +75,13 @@ class ColdScoresTest {
       }
     }
     assertThatANewNodeWarmsUpOnItsFirstCopy();
+  }
+
+  private static void assertThatEachNodeWarmedUpBeforeItWasReady() throws IOException {
+    for (LocalNode node : CLUSTER.nodes().nodes()) {
+      String log = Files.readString(Path.of(node.log()));
+      assertThat(log.substring(log.lastIndexOf("has started"))).contains("Warming up");
+    }
   }
 
   private static void assertThatANewNodeWarmsUpOnItsFirstCopy() {
