@@ -647,3 +647,6 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1601](bugs/1601-twin-keeps-deleted-values.md) | Of two rows with one id, the deleted one's values stayed |
 | [1602](bugs/1602-date-beside-a-timestamp.md) | A date beside a timestamp rejected every change |
 | [1603](bugs/1603-forgotten-code-for-null.md) | A booster that was trained with `missing=0` was served with other scores |
+| [1604](bugs/1604-purged-key-in-ids-and-decisions.md) | After `purged`, a branch's ids and another entity's decision gave the key back |
+| [1605](bugs/1605-second-key-trains-as-zeros.md) | A mistyped second key trained as zeros |
+| [1606](bugs/1606-deletion-under-another-name.md) | A deletion under `operation` or `action` was stored as a row |

@@ -38,7 +38,7 @@ A write of rejects now has a deadline of 30 s. At a purge's last look, each node
 
 ## What stays
 
-- A key in a field that nobody declared, and in the `entities` or inputs of another entity's decision.
+- A key in a field that nobody declared. [1604](1604-purged-key-in-ids-and-decisions.md) has ids and decisions.
 - Replays and training rows of a value that read a nulled key are gone. At a large shop that may be most of them.
 - A note marks its window even if its row is reverted or replaced.
 

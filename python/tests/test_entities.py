@@ -42,6 +42,11 @@ def test_a_model_of_several_entities_scores_as_it_was_trained(client: furrow.Cli
     assert rows.loc[7].tolist() == [14, 21, 35]
     assert rows.loc[3].isna().tolist() == [True, True, False]
 
+    mistyped = pd.DataFrame({"card": 7, "outlet": ["107", "0107", None, "0107"], "event_time": written})
+    with pytest.warns(UserWarning, match="2 of the labels"):
+        marks = client.training_set(mistyped, of_cards).table["_unknown_entity"]
+    assert marks.to_pylist() == [False, True, False, True]
+
     model = XGBClassifier(n_estimators=5).fit(rows, n > 20)
     version = client.register("several", model, team="risk", features=FEATURES, sample=rows, subject="card")
     client.record("several", version, "review", passed=True)

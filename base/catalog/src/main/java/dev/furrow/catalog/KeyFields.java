@@ -2,6 +2,7 @@ package dev.furrow.catalog;
 
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.FieldType;
 import dev.furrow.core.KeyField;
 import dev.furrow.core.Level;
 import java.util.HashSet;
@@ -17,8 +18,20 @@ public final class KeyFields {
     return !catalog.erasures().isEmpty()
             && catalog.findTable(tableId) instanceof Table table
             && catalog.cluster().level().isAtLeast(Level.V0_6)
-        ? KeyField.among(table.schema().fields(), catalog.erasures().entityTypes())
+        ? among(table, catalog.erasures().entityTypes())
         : List.of();
+  }
+
+  /** A flattened feed looks its ids up as it stores rows, so copies must not lose them apart. */
+  private static List<KeyField> among(Table table, Set<String> types) {
+    List<KeyField> found = KeyField.among(table.schema().fields(), types);
+    if (table.schema().idColumn() instanceof String id
+        && types.contains(id)
+        && !table.schema().keyColumns().contains(id)
+        && !table.hasFixedEntity()) {
+      found.add(new KeyField(KeyField.ID, FieldType.STRING, id));
+    }
+    return found;
   }
 
   /**
@@ -29,7 +42,7 @@ public final class KeyFields {
     Set<String> types = new HashSet<>();
     for (Table reader : catalog.tables()) {
       if (reader.id() == table.id() || readSameTopic(reader, table)) {
-        KeyField.among(reader.schema().fields(), catalog.erasures().entityTypes())
+        among(reader, catalog.erasures().entityTypes())
             .forEach(field -> types.add(field.entityType()));
         reader.schema().keyColumns().stream()
             .filter(type -> !table.schema().keyColumns().contains(type))

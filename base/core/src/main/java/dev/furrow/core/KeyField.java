@@ -8,8 +8,18 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A field that names other entities: it is declared a key of their type, or has that name. */
+/**
+ * A field that names other entities: it is declared a key of their type, or has that name. A row
+ * loses an erased key in a field, and goes whole with one in its {@linkplain #ID id}.
+ */
 public record KeyField(int index, FieldType type, String entityType) {
+  /** The index of a source's id, whose values are given as texts. */
+  public static final int ID = -1;
+
+  public boolean isId() {
+    return index == ID;
+  }
+
   /** Those among a table's fields that name one of some types. */
   public static List<KeyField> among(List<Field> fields, Set<String> entityTypes) {
     List<KeyField> found = new ArrayList<>(0);

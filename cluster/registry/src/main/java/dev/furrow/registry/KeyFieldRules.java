@@ -55,7 +55,10 @@ final class KeyFieldRules {
         : null;
   }
 
-  /** Release 0.5.0 left keys in other entities' rows, and in rejects that did not spell them. */
+  /**
+   * Release 0.5.0 left keys in other entities' rows and decisions, and in rejects that did not
+   * spell them.
+   */
   static void migrate(Deliberation deliberation) {
     Set<String> types = new HashSet<>();
     for (Table table : deliberation.catalog.tables()) {
@@ -64,6 +67,9 @@ final class KeyFieldRules {
       if (table.kafka() != null) {
         types.addAll(table.schema().keyColumns());
       }
+    }
+    if (!deliberation.catalog.models().isEmpty()) {
+      types.addAll(deliberation.catalog.erasures().entityTypes());
     }
     reopen(deliberation, types, "the first purge since the upgrade, which looks further");
   }

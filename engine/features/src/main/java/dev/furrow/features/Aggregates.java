@@ -218,7 +218,7 @@ final class Aggregates {
     int slices = findRows(of, read, sight);
     busyKeys.judge(reader, slices, of.scan.tableId(), read, sight);
     if (!unpurged.isEmpty()) {
-      reader.nullKeys(unpurged.between(Times.BEGINNING, sight.acceptedBy()));
+      slices = reader.nullKeys(unpurged.between(Times.BEGINNING, sight.acceptedBy()));
     }
     for (int i = 0; i < slices && !metARow; i++) {
       // A block's rows before the start need not be visible.

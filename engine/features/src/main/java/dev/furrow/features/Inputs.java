@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import dev.furrow.core.Entities;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
@@ -92,6 +93,9 @@ public record Inputs(RowBatch rows, int row, Gathered gathered) {
       if (value == null) {
         throw FurrowException.badInput(
             "inputs lacks '" + input.name() + "', a " + input.type() + "; null is allowed");
+      }
+      if (value.isString() && value.stringValue().equals(Entities.ERASED)) {
+        throw Entities.erased(input.name());
       }
       Cell cell = cell(reader, input.name());
       if (!isReplay

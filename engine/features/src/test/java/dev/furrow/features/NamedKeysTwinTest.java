@@ -45,8 +45,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Shops' sales and owners name borrowers, some of whom are erased. One copy carries out the purges
- * and one does not, and both are compared with a list of the rows.
+ * Shops' sales, owners and the ids of their visits name borrowers, some of whom are erased. One
+ * copy carries out the purges and one does not, and both are compared with a list of the rows.
  */
 class NamedKeysTwinTest {
   private static final long FIRST_KEY = 4_711_004_700L;
@@ -105,7 +105,10 @@ class NamedKeysTwinTest {
               sources:
                 - {name: draws, entity: borrower, id: id, %1$s}
                 - {name: sales, entity: shop, id: id, %1$s, fields: {borrower: %2$s, amount: long}}
+                - {name: visits, entity: shop, id: borrower, %1$s, fields: {amount: long}}
               views:
+                - {name: seen, version: 1, team: cards, source: visits, features: {
+                    total: {agg: sum, of: amount, window: 5d}}}
                 - {name: last, version: 1, entity: shop, %1$s,
                    features: {buyer: {type: %2$s, key_of: borrower}, amount: long}}
                 - {name: sold, version: 1, team: cards, source: sales, features: {
@@ -122,6 +125,10 @@ class NamedKeysTwinTest {
         shard ->
             shard.load(
                 "sales", LoadState.Kind.IMPORT, old, Duration.ZERO, json(loaded, "borrower")));
+    each(
+        shard ->
+            shard.load(
+                "visits", LoadState.Kind.IMPORT, old, Duration.ZERO, json(loaded, "borrower")));
     each(shard -> shard.load("last@v1", LoadState.Kind.LOAD, old, null, json(loaded, "buyer")));
 
     for (int round = 0; round < 3; round++) {
@@ -176,7 +183,7 @@ class NamedKeysTwinTest {
 
   /** As a node does. */
   private void send(List<Sale> added) {
-    Map.of("sales", "borrower", "last@v1", "buyer")
+    Map.of("sales", "borrower", "last@v1", "buyer", "visits", "borrower")
         .forEach(
             (table, field) ->
                 each(
@@ -186,7 +193,10 @@ class NamedKeysTwinTest {
                           ShardWrite.streamed(id, shard.rows(table, json(added, field)), List.of());
                       var nulled =
                           NulledOnArrival.of(
-                              write, KeyFields.of(shard.catalog(), id), shard.catalog().erased(id));
+                              write,
+                              KeyFields.of(shard.catalog(), id),
+                              shard.catalog().erased(id),
+                              Times.NEVER);
                       if (nulled != null) {
                         shard.write(nulled.notes());
                       }
@@ -208,7 +218,7 @@ class NamedKeysTwinTest {
     List<Sale> copied =
         sales.stream().filter(sale -> erasedAt.containsKey(sale.borrower)).max(BY_TIME).stream()
             .toList();
-    for (String table : List.of("sales", "last@v1")) {
+    for (String table : List.of("sales", "last@v1", "visits")) {
       each(
           shard -> {
             int id = shard.catalog().table(table).id();
@@ -221,7 +231,7 @@ class NamedKeysTwinTest {
                 .finds()
                 .forEach(find -> notes.add(find.note().toRow(find.entity())));
             // As a mirror does when it serves an older row again.
-            shard.stream(table, json(copied, table.equals("sales") ? "borrower" : "buyer"));
+            shard.stream(table, json(copied, table.equals("last@v1") ? "buyer" : "borrower"));
             shard.write(ShardWrite.streamed(NulledKey.SCHEMA.id(), notes.build(), List.of()));
           });
     }
@@ -239,6 +249,11 @@ class NamedKeysTwinTest {
           recent.stream().map(sale -> sale.borrower).filter(Objects::nonNull).distinct().count();
       expect("sold@v1:buyers", shop, buyers, recent.stream().anyMatch(sale -> sale.hasLostKey));
       expect("sold@v1:total", shop, recent.stream().mapToLong(sale -> sale.amount).sum(), false);
+      expect(
+          "seen@v1:total",
+          shop,
+          recent.stream().filter(sale -> !sale.hasLostKey).mapToLong(sale -> sale.amount).sum(),
+          recent.stream().anyMatch(sale -> sale.hasLostKey));
       expect("last@v1:buyer", shop, last.hasLostKey ? "missing" : last.borrower, last.hasLostKey);
       expect("last@v1:amount", shop, last.amount, false);
     }
@@ -246,7 +261,7 @@ class NamedKeysTwinTest {
         (question, answer) -> {
           assertThat(ask(behind, behind.evaluator, question)).as("" + question).isEqualTo(answer);
           List<String> replayed = ask(purging, purging.evaluator, question);
-          if (replayed.equals(GONE) && question.ref.contains("buyer")) {
+          if (replayed.equals(GONE) && question.ref.matches(".*buyer.*|seen.*")) {
             refusals++;
           } else {
             assertThat(replayed).as("" + question).isEqualTo(answer);
@@ -285,14 +300,14 @@ class NamedKeysTwinTest {
 
   private static List<String> namedInHistory(Shard shard) {
     List<String> named = new ArrayList<>();
-    for (String table : List.of("sales", "last@v1")) {
+    for (String table : List.of("sales", "last@v1", "visits")) {
       for (int shop = 0; shop < SHOPS; shop++) {
         shard.store.history(
             shard.catalog().table(table).id(),
             EntityKey.of(shop),
             TimeRange.ALL,
             Sight.at(shard.now(), shard.catalog()::loadStates),
-            row -> named.add("" + row.value(0)));
+            row -> named.add("" + (table.equals("visits") ? row.id() : row.value(0))));
       }
     }
     return named;

@@ -5,6 +5,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.NulledKey;
 import dev.furrow.store.block.Columns;
+import dev.furrow.store.block.RowId;
 import dev.furrow.store.block.Rows;
 import java.util.List;
 import java.util.function.Predicate;
@@ -58,13 +59,31 @@ public record NulledKeys(ErasedKeys keys, List<Noted> notes) {
     for (int i = firstFrom(time); i < notes.size() && notes.get(i).key.eventTime() == time; i++) {
       NulledKey note = notes.get(i).key;
       int column = Columns.FIRST_FIELD + note.field().index();
-      if (column < rows.width()
+      if (!note.field().isId()
+          && column < rows.width()
           && note.takes(keys, rows.value(column, row), rows.cell(Columns.ACCEPTED, row))) {
         rows.setNull(column, row);
         hasChanged = true;
       }
     }
     return hasChanged;
+  }
+
+  /** Whether one version of a row goes whole, since its id is such a key. */
+  public boolean takesRow(Columns rows, int row) {
+    long time = rows.cell(Columns.TIME, row);
+    for (int i = firstFrom(time); i < notes.size() && notes.get(i).key.eventTime() == time; i++) {
+      NulledKey note = notes.get(i).key;
+      if (note.field().isId()
+          && note.takes(keys, RowId.of(rows, row).asText(), rows.cell(Columns.ACCEPTED, row))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public NulledKeys ofIds() {
+    return only(note -> note.key.field().isId());
   }
 
   private int firstFrom(long time) {

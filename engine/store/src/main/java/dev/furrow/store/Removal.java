@@ -25,6 +25,16 @@ public interface Removal {
       return NulledKeys.NONE;
     }
 
+    /** The fields whose texts may have to be {@linkplain #mend mended}, in any entity's rows. */
+    default List<Integer> mendedFields() {
+      return List.of();
+    }
+
+    /** What takes the place of such a text; null if it stays. */
+    default @Nullable String mend(String text, long eventTime) {
+      return null;
+    }
+
     /** No entity outside these loses a row, so other files are not read. */
     default List<HashRange> hashes() {
       return List.of(HashRange.ALL);

@@ -101,7 +101,7 @@ public interface StoreReader {
       ShardStore store, int tableId, EntityKey entity, TimeRange range, long after);
 
   /** Has the slices of the last {@link #events} show their rows without some keys. */
-  void nullKeys(NulledKeys nulled);
+  int nullKeys(NulledKeys nulled);
 
   /** Whether a record of one of the store's entities was ever rejected. It reads nothing. */
   boolean keepsRejectMarks(ShardStore store);

@@ -36,7 +36,10 @@ class NamedKeysTest {
       sources:
         - {name: draws, entity: borrower, id: id, FED}
         - {name: sales, entity: shop, id: id, FED, fields: {borrower: string, payer: PAYER, amount: long}}
+        - {name: visits, entity: shop, id: borrower, FED, fields: {amount: long}}
       views:
+        - {name: seen, version: 1, team: cards, source: visits, features: {all: {agg: count, window: 5d}}}
+        - {name: drawn, version: 1, team: cards, source: draws, features: {all: {agg: count, window: 5d}}}
         - {name: sold, version: 1, team: cards, source: sales, features: {
             buyers: {agg: count_distinct, of: borrower, window: 5d},
             total: {agg: sum, of: amount, window: 5d}}}
@@ -59,6 +62,12 @@ class NamedKeysTest {
       patch.stage(Body.json(sales("annq7x")));
       patch.publish();
       assertThat(client.get("/v1/loads/" + patch.id()).toString()).contains("annq7x");
+      client.write("visits", Body.json(sales("annq7x")));
+      owner.promote(
+          "both",
+          "features: ['sold@v1:total', 'drawn@v1:all']\nmodel: {kind: linear, weights: [1, 1], missing: 0}");
+      String decision = decide("annq7x");
+      String innocent = decide("bob");
       String before = read("buyers", null).get("as_of").asString();
       eraser.purge("annq7x");
       String declared = DEFINITIONS.replace("PAYER", "{type: string, key_of: borrower}");
@@ -77,16 +86,51 @@ class NamedKeysTest {
       Body old = Body.json(Map.of("entity", 0, "target", "sales", "as_of", before));
       assertThat(client.send(Request.post("/v1/history", old)).status()).isEqualTo(410);
 
+      assertThat(client.post("/v1/decisions/search", Map.of("model", "both")).toString())
+          .contains("\"borrower\":\"(erased)\"", "\"till\":\"4\"");
+      assertThat(client.send(Request.get("/v1/decisions/" + decision)).status()).isEqualTo(410);
+      assertThat(client.get("/v1/decisions/" + innocent).toString())
+          .contains("\"reproduced\":true");
+      assertOnlyBobVisited();
+
       assertThatThrownBy(() -> owner.apply(declared.replace("key_of: borrower", "key_of: borower")))
           .hasMessageContaining("no entity type");
       owner.apply(declared);
       assertThat(state()).as("once another field is a key").isEqualTo("erased");
       awaitPurged(eraser);
       client.write("sales", Body.json(sales("annq7x")));
+      client.write("visits", Body.json(sales("annq7x")));
+      assertOnlyBobVisited();
+      Load again = client.begin(LoadRequest.patch("visits"));
+      again.stage(Body.json(sales("annq7x")));
+      again.publish();
+      assertOnlyBobVisited();
 
       assertThat(history().toString()).doesNotContain("annq7x");
       assertThat(StoredFiles.withAny(List.of("annq7x"), CLUSTER)).isEmpty();
     }
+  }
+
+  private String decide(String borrower) {
+    Map<String, Object> request =
+        Map.of(
+            "entity",
+            0,
+            "entities",
+            Map.of("borrower", borrower, "till", 4),
+            "inputs",
+            Map.of("borrower", borrower),
+            "durable",
+            true);
+    return client.post("/v1/models/both/score", request).get("decision_id").asString();
+  }
+
+  private void assertOnlyBobVisited() {
+    assertThat(
+            client
+                .post("/v1/read", Map.of("entity", 0, "features", List.of("seen@v1:all")))
+                .toString())
+        .contains("\"value\":1,", "\"degraded\":true");
   }
 
   /** Of shops in both shards. */

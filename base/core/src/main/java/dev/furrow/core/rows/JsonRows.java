@@ -254,6 +254,11 @@ public final class JsonRows {
     for (int member = 0; member < flat.size(); member++) {
       if (flat.index(member) < 0) {
         noteUndeclared(flat.name(member));
+        if (flat.kind(member) == FlatJson.Kind.TEXT
+            && UndeclaredNames.maySayDelete(
+                flat.length(member), flat.bytes()[flat.start(member)])) {
+          noteText(flat.name(member), flat.text(member));
+        }
         continue;
       }
       Cell cell = cells[flat.index(member)];
@@ -443,8 +448,17 @@ public final class JsonRows {
     noteUndeclared(path);
     if (parser.nextToken() == JsonToken.START_OBJECT) {
       findOperations(shortened(path), parser);
+    } else if (parser.currentToken() == JsonToken.VALUE_STRING) {
+      noteText(path, parser.getString());
     } else {
       parser.skipChildren();
+    }
+  }
+
+  private void noteText(String name, String text) {
+    String sign = UndeclaredNames.sayingDelete(name, text);
+    if (sign != null) {
+      noteInRow(sign);
     }
   }
 

@@ -1,7 +1,10 @@
 package dev.furrow.core.rows;
 
+import dev.furrow.core.Entities;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.KeyField;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import java.util.BitSet;
 import java.util.List;
@@ -13,13 +16,18 @@ import org.jspecify.annotations.Nullable;
  * @param notes the {@link NulledKey}s, which must be stored first, or a value would lack its mark
  */
 public record NulledOnArrival(ShardWrite notes, ShardWrite rest) {
-  /** Null if it names none. */
+  /**
+   * Null if it names none.
+   *
+   * @param loadBegunAt {@link Times#NEVER} for streamed rows. Later erasures leave a load's ids, or
+   *     a chunk that is sent again would count twice.
+   */
   public static @Nullable NulledOnArrival of(
-      ShardWrite write, List<KeyField> fields, ErasedRows erased) {
+      ShardWrite write, List<KeyField> fields, ErasedRows erased, long loadBegunAt) {
     RowBatch rows = write.rows();
     RowBatch.Builder notes = null;
     for (KeyField field : fields) {
-      BitSet named = namingErased(rows, field, erased);
+      BitSet named = namingErased(rows, field, erased, field.isId() ? loadBegunAt : Times.NEVER);
       if (named.isEmpty()) {
         continue;
       }
@@ -32,7 +40,10 @@ public record NulledOnArrival(ShardWrite notes, ShardWrite rest) {
           notes.add(note.toRow(rows.entity(row)));
         }
       }
-      rows = rows.withNulls(field.index(), named);
+      rows =
+          field.isId()
+              ? without(rows, named, write.loadId())
+              : rows.withNulls(field.index(), named);
     }
     return notes == null
         ? null
@@ -41,15 +52,38 @@ public record NulledOnArrival(ShardWrite notes, ShardWrite rest) {
             write.with(new ErasedChanges(rows, write.sealedChanges())));
   }
 
-  private static BitSet namingErased(RowBatch rows, KeyField field, ErasedRows erased) {
+  /** A load is published only with as many identities as were sent, so it gets retractions. */
+  private static RowBatch without(RowBatch rows, BitSet named, long loadId) {
+    RowBatch.Builder kept = new RowBatch.Builder(rows.types());
+    for (int row = 0; row < rows.size(); row++) {
+      if (!named.get(row)) {
+        kept.add(rows, row);
+      } else if (loadId != LoadState.STREAMED) {
+        long digest = EntityKey.of(loadId + "/" + ErasedChanges.hashOfId(rows.idText(row))).hash();
+        Row blank = new Row(rows.fieldCount()).entity(rows.entity(row)).time(rows.eventTime(row));
+        kept.add(
+            blank
+                .id(Entities.ERASED + Long.toHexString(digest))
+                .availableAt(rows.availableAt(row))
+                .retract());
+      }
+    }
+    return kept.size() == 0 ? RowBatch.EMPTY : kept.build();
+  }
+
+  private static BitSet namingErased(RowBatch rows, KeyField field, ErasedRows erased, long asOf) {
     BitSet named = new BitSet();
     int index = field.index();
     for (int row = 0; row < rows.size(); row++) {
       long time = rows.eventTime(row);
-      if (time <= erased.keys().newestAt() && !rows.isNull(index, row)) {
+      if (time <= erased.keys().newestAt() && (field.isId() || !rows.isNull(index, row))) {
         Object value =
-            rows.columns[index].textual ? rows.texts(index).string(row) : rows.value(index, row);
-        long erasedAt = field.erasedAt(erased.keys(), value, Times.NEVER);
+            field.isId()
+                ? rows.idText(row)
+                : rows.columns[index].textual
+                    ? rows.texts(index).string(row)
+                    : rows.value(index, row);
+        long erasedAt = field.erasedAt(erased.keys(), value, asOf);
         named.set(row, ErasedRows.covers(erasedAt, time, Times.NEVER));
       }
     }

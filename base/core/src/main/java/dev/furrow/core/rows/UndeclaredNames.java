@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a row whose meaning may lie in a name that its table does not declare. No input tells a
@@ -19,13 +20,31 @@ public final class UndeclaredNames {
   /** How many names a definition may list. A reader reports more than this of one row. */
   public static final int MOST_IGNORED = 900;
 
-  /** What change feeds call a row's operation, also inside an object that is not read. */
-  public static final List<String> OPERATIONS = List.of("op", "__op", "Op", "OP");
+  /**
+   * What change feeds call a row's operation or deletion, also inside an object that is not read.
+   */
+  public static final List<String> OPERATIONS =
+      List.of(
+          "op",
+          "__op",
+          "Op",
+          "OP",
+          "operation",
+          "operationType",
+          "deleted",
+          "is_deleted",
+          "isDeleted");
 
   /** Those in any flattening, their like in other tools, and the flags of soft deletions. */
   private static final Pattern SIGN_OF_DELETION =
       Pattern.compile(
-          "(?i)(?:^|[^a-z0-9])op(?:_?type|_?code)?$|_change_(?:type|oper)$|^cdc_?op$|^is_?delete$|\\$(?:operation|action)$|deleted");
+          "(?i)(?:^|[^a-z0-9])(?:op|operation|dml)(?:_?type|_?code)?$|change_?type$|_change_oper$|^cdc_?(?:op|operation|action)$|^tombstone$|^is_?delete$|\\$(?:operation|action)$|deleted");
+
+  /** What tools send as a row's operation, under a name such as `type`, `action` or `eventName`. */
+  private static final List<String> WORDS_OF_DELETION =
+      List.of("delete", "deleted", "remove", "removed");
+
+  private static final String SAYS_DELETE = " (with a value such as delete)";
 
   private static final int MOST_REMEMBERED = 4_096;
   private static final int MOST_REMEMBERED_CHARS = 1 << 20;
@@ -58,7 +77,23 @@ public final class UndeclaredNames {
   }
 
   public static boolean mayMarkDeletion(String name) {
-    return SIGN_OF_DELETION.matcher(name).find();
+    return name.endsWith(SAYS_DELETE) || SIGN_OF_DELETION.matcher(name).find();
+  }
+
+  /** False for nearly every text, and spares a reader its decoding. */
+  public static boolean maySayDelete(int length, int first) {
+    return (length == 6 || length == 7) && ((first | 0x20) == 'd' || (first | 0x20) == 'r');
+  }
+
+  /** What a reader reports besides the name, if its text may say that the row is deleted. */
+  public static @Nullable String sayingDelete(String name, String text) {
+    return WORDS_OF_DELETION.stream().anyMatch(text::equalsIgnoreCase) ? name + SAYS_DELETE : null;
+  }
+
+  private static String bare(String name) {
+    return name.endsWith(SAYS_DELETE)
+        ? name.substring(0, name.length() - SAYS_DELETE.length())
+        : name;
   }
 
   /**
@@ -72,8 +107,12 @@ public final class UndeclaredNames {
       Doubt doubt = doubtAbout(name);
       if (doubt.mayDelete()) {
         throw FurrowException.badInput(
-            "'%.200s' may say that a row is deleted, and %s does not read it. Mark deletions with `_deleted: true`, or read a change feed with `format: debezium`. If it deletes nothing, %s"
-                .formatted(name, schema.name(), ignoring(List.of(name))));
+            "'%.200s'%s may say that a row is deleted, and %s does not read it. Mark deletions with `_deleted: true`, or read a change feed with `format: debezium`. If it deletes nothing, %s"
+                .formatted(
+                    bare(name),
+                    name.substring(bare(name).length()),
+                    schema.name(),
+                    ignoring(List.of(bare(name)))));
       }
       if (doubt.rivals().intersects(leftOut)) {
         throw mayBeRenamed(name, names, leftOut);
@@ -113,8 +152,11 @@ public final class UndeclaredNames {
   }
 
   private Doubt judge(String name) {
-    if (ignored.contains(name)) {
+    if (ignored.contains(bare(name))) {
       return new Doubt(false, NONE);
+    }
+    if (name.endsWith(SAYS_DELETE)) {
+      return new Doubt(areChecked, NONE);
     }
     boolean isVouchedFor = !areChecked || ignored.contains(TableSchema.EVERY_FIELD);
     return new Doubt(

@@ -25,6 +25,9 @@ class UndeclaredNamesTest {
         "op",
         "Op",
         "op_type",
+        "operation",
+        "operationType",
+        "changeType",
         "payload___op",
         "payload/op",
         "_change_type",
@@ -46,6 +49,16 @@ class UndeclaredNamesTest {
   @ValueSource(strings = {"'shop': 1", "'opened': 1", "'edits': [{'op': 'add'}]", "'a': {'b': {}}"})
   void anyOtherIsIgnoredInARowThatNamesEveryField(String member) {
     assertThat(read(member + ", 'amount': null")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"'type': 'delete'", "'type': 'REMOVE', 'a': {}", "'type': 'Dele\\u0074ed'"})
+  void soMustAnyNameWhoseTextSaysSo(String member) {
+    assertThatThrownBy(() -> read(member + ", 'amount': 5", "*"))
+        .hasMessageContainingAll("may say", ", type]");
+    assertThat(read(member + ", 'amount': 5", "type")).isOne();
+    assertThat(read("'type': 'refund', 'amount': 5")).isOne();
   }
 
   @Test

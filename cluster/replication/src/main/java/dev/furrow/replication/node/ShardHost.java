@@ -6,6 +6,7 @@ import dev.furrow.catalog.shards.DiskRoom;
 import dev.furrow.catalog.shards.Epoch;
 import dev.furrow.catalog.shards.ShardReport;
 import dev.furrow.catalog.shards.TimelineUpdate;
+import dev.furrow.catalog.tables.Load;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.DataPlace;
 import dev.furrow.core.ErasedRows;
@@ -322,7 +323,12 @@ public final class ShardHost implements Shards, AutoCloseable {
     if (write.overlooks(erased, Times.NEVER)) {
       return refuse(ErrorCode.UNAVAILABLE, "an erasure has overtaken these records");
     }
-    if (NulledOnArrival.of(write, KeyFields.of(peers.catalog(), write.tableId()), erased)
+    long loadBegunAt =
+        peers.catalog().findLoad(write.loadId()) instanceof Load load
+            ? load.begunAt()
+            : Times.NEVER;
+    if (NulledOnArrival.of(
+            write, KeyFields.of(peers.catalog(), write.tableId()), erased, loadBegunAt)
         instanceof NulledOnArrival nulled) {
       return write(shard, nulled.notes()).thenCompose(_ -> write(shard, nulled.rest()));
     }

@@ -3,6 +3,7 @@ package dev.furrow.store.block;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -327,6 +328,13 @@ public final class Rows extends Columns {
   public void setNull(int column, int row) {
     setCell(column, row, 0);
     cells[start(width + (column >>> 6)) + row] &= ~(1L << column);
+  }
+
+  /** Replaces a string that is present. */
+  public void setText(int column, int row, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    setCell(column, row, beginText(bytes.length, texts));
+    texts.append(bytes, 0, bytes.length);
   }
 
   /** Of a column in the rows {@code [from, to)}. */

@@ -323,6 +323,16 @@ public final class Reader implements StoreReader {
   @Override
   public boolean hasEvent(ShardStore store, int tableId, EntityKey entity, Sight sight) {
     StoreTable table = ((FolderStore) store).tableAt(tableId, sight);
+    if (keepsNulledKeys(store)) {
+      // Rows that went with their ids still count, whether or not this copy has purged them.
+      NulledKeys ids = nulledKeys(store, tableId, entity, TimeRange.ALL, EventFinder.EVER).ofIds();
+      if (!ids.between(Times.BEGINNING, sight.acceptedBy()).isEmpty()) {
+        return true;
+      }
+      if (!ids.between(sight.acceptedBy(), store.purgeMark().begun()).isEmpty()) {
+        throw NulledKeys.gone();
+      }
+    }
     long newest = events.newestTime(table, entity, sight);
     return newest < table.cutOffBefore()
         ? latest.expiry().hasEvent(table, entity, sight, onLongWork)
@@ -352,8 +362,8 @@ public final class Reader implements StoreReader {
   }
 
   @Override
-  public void nullKeys(NulledKeys nulled) {
-    events.nullKeys(nulled);
+  public int nullKeys(NulledKeys nulled) {
+    return events.nullKeys(nulled);
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.furrow.store.NulledKeys;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.EntityWalk;
+import dev.furrow.store.block.RowId;
 import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.read.EventFinder;
@@ -20,6 +21,7 @@ import dev.furrow.store.table.StoreTable;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link KeySearch}. */
 public final class KeySearcher {
@@ -78,27 +80,37 @@ public final class KeySearcher {
         if (!ErasedRows.covers(
             erasedAt, rows.cell(Columns.TIME, row), rows.cell(Columns.ACCEPTED, row))) {
           var _ = noted.applyTo(rows, row);
-          search(entity, row);
+          if (!noted.takesRow(rows, row)) {
+            search(entity, row);
+          }
         }
       }
     }
   }
 
-  /** It reads neither ids nor acceptance times. */
+  /** It reads no acceptance times. */
   private boolean namesAnyErased(BlockView block) {
     var keys = table.erased().keys();
     for (KeyField field : search.fields()) {
-      int index = field.index();
       for (int row = 0; row < block.rows; row++) {
-        if (!block.isNull(index, row)) {
-          Object value = field.type().numeric() ? block.value(index, row) : block.text(index, row);
-          if (field.erasedAt(keys, value, search.erasedBy()) != Times.BEGINNING) {
-            return true;
-          }
+        if (field.erasedAt(keys, valueOf(field, block, row), search.erasedBy())
+            != Times.BEGINNING) {
+          return true;
         }
       }
     }
     return false;
+  }
+
+  private static @Nullable Object valueOf(KeyField field, BlockView block, int row) {
+    int index = field.index();
+    if (field.isId()) {
+      return RowId.of(block.columns(), row).asText();
+    }
+    if (block.isNull(index, row)) {
+      return null;
+    }
+    return field.type().numeric() ? block.value(index, row) : block.text(index, row);
   }
 
   private void search(EntityKey entity, int row) {
@@ -106,9 +118,11 @@ public final class KeySearcher {
     for (KeyField field : search.fields()) {
       int column = Columns.FIRST_FIELD + field.index();
       var note = new NulledKey(table.id(), field, time, search.erasedBy(), search.storedBy());
-      if (column < rows.width()
-          && note.takes(
-              table.erased().keys(), rows.value(column, row), rows.cell(Columns.ACCEPTED, row))) {
+      Object value =
+          field.isId()
+              ? RowId.of(rows, row).asText()
+              : column < rows.width() ? rows.value(column, row) : null;
+      if (note.takes(table.erased().keys(), value, rows.cell(Columns.ACCEPTED, row))) {
         finds.add(new KeySearch.Find(entity, note));
       }
     }

@@ -48,12 +48,18 @@ final class NullingRule implements Removal.Rule {
 
   private final Removal.@Nullable Rule rows;
   private final StoreTable table;
+  private final boolean isForStamps;
   private final Due due;
   private final LongSet noted;
   private final List<HashRange> hashes;
   private final NulledKeyFinder finder = new NulledKeyFinder(false);
 
-  NullingRule(Removal.@Nullable Rule rows, StoreTable table, Due due, LongSet noted) {
+  /**
+   * @param isForStamps whether it is for that table's stamps, which have its ids but not its fields
+   */
+  NullingRule(
+      Removal.@Nullable Rule rows, StoreTable table, boolean isForStamps, Due due, LongSet noted) {
+    this.isForStamps = isForStamps;
     this.rows = rows;
     this.table = table;
     this.due = due;
@@ -72,9 +78,13 @@ final class NullingRule implements Removal.Rule {
 
   @Override
   public NulledKeys nulledKeys(EntityKey entity) {
-    return noted.contains(entity.hash())
-        ? finder.find(due.notes, table, entity, TimeRange.ALL, due.after).between(due.after, due.by)
-        : NulledKeys.NONE;
+    NulledKeys all =
+        noted.contains(entity.hash())
+            ? finder
+                .find(due.notes, table, entity, TimeRange.ALL, due.after)
+                .between(due.after, due.by)
+            : NulledKeys.NONE;
+    return isForStamps ? all.ofIds() : all;
   }
 
   @Override

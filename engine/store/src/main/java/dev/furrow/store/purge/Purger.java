@@ -118,8 +118,9 @@ public final class Purger {
     for (StoreTable table : tables.all()) {
       int owner = table.ownerId();
       Removal.Rule rule = owner < 0 ? null : order.removal().of(owner);
-      if (noted.get(table.id()) instanceof LongSet hashes) {
-        rule = new NullingRule(rule, table, due, hashes);
+      if (noted.get(owner) instanceof LongSet hashes
+          && (table.id() == owner || Companion.of(table.id()) == Companion.STAMPS)) {
+        rule = new NullingRule(rule, tables.get(owner), table.id() != owner, due, hashes);
       }
       if (rule != null) {
         remove(

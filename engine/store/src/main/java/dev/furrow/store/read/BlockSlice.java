@@ -231,9 +231,15 @@ public final class BlockSlice implements Slice {
     live[row >>> 6] &= ~(1L << row);
   }
 
-  /** For a slice whose rows are settled: shows them without some keys. */
-  void nullKeys(NulledKeys nulled) {
+  /** For a slice whose rows are settled: shows them without some keys. False if none is left. */
+  boolean nullKeys(NulledKeys nulled) {
+    for (int row = from; row < to && nulled.anyWithin(block.minTime, block.maxTime); row++) {
+      if (nulled.takesRow(block.columns(), row)) {
+        drop(row);
+      }
+    }
     block = NulledKeyFinder.nulled(block, nulled);
+    return trim();
   }
 
   /** Undoes a {@link #drop}. */

@@ -167,11 +167,16 @@ public final class EventFinder {
     return slices[visible[Objects.checkIndex(index, count)]];
   }
 
-  /** Has the slices that were last found show their rows without some keys. */
-  public void nullKeys(NulledKeys nulled) {
+  /** Has the slices that were last found show their rows without some keys, and counts the rest. */
+  public int nullKeys(NulledKeys nulled) {
+    int left = 0;
     for (int i = 0; i < count; i++) {
-      slices[visible[i]].nullKeys(nulled);
+      if (slices[visible[i]].nullKeys(nulled)) {
+        visible[left++] = visible[i];
+      }
     }
+    count = left;
+    return count;
   }
 
   private int select(long from, long to, long since, TimeSet orAt, boolean seesEchoes) {

@@ -110,7 +110,7 @@ public final class LongReads {
       for (versions.begin(); versions.nextIdentity(); ) {
         do {
           for (int row = versions.from(); row < versions.to(); row++) {
-            if (versions.isAccepted(row)) {
+            if (versions.isAccepted(row) && !nulled.takesRow(versions.rows(), row)) {
               var _ = nulled.applyTo(versions.rows(), row);
               lifetimes.add(versions.copy(entity, row, true), versions.rank(row));
             }
@@ -148,7 +148,7 @@ public final class LongReads {
     do {
       List<RowVersion> found = new ArrayList<>();
       for (int row = versions.from(); row < versions.to(); row++, place++) {
-        if (versions.isAccepted(row)) {
+        if (versions.isAccepted(row) && !nulled.takesRow(versions.rows(), row)) {
           var _ = nulled.applyTo(versions.rows(), row);
           found.add(versions.copy(entity, row, place == winner));
         }

@@ -91,7 +91,7 @@ public final class MirrorNotes {
   }
 
   /** By id. The caller may change the map. */
-  public NavigableMap<RowId, Standing> standings(EntityKey entity, long time) {
+  public NavigableMap<RowId, Standing> standings(EntityKey entity, long time, NulledKeys nulled) {
     NavigableMap<RowId, Standing> found = new TreeMap<>();
     visit(
         table.companion(Companion.STAMPS),
@@ -101,7 +101,10 @@ public final class MirrorNotes {
           Map<RowId, Version> newest = new HashMap<>();
           for (Version note : notes) {
             RowId id = RowId.of(note.block().columns(), note.row());
-            newest.merge(id, note, BinaryOperator.maxBy(Version.BY_STRENGTH));
+            // Only some copies may have purged it yet.
+            if (!nulled.takesRow(note.block().columns(), note.row())) {
+              newest.merge(id, note, BinaryOperator.maxBy(Version.BY_STRENGTH));
+            }
           }
           newest.forEach((id, note) -> found.put(id, standingIn(note)));
         });
@@ -127,7 +130,7 @@ public final class MirrorNotes {
         if (previous == null
             || previous.eventTime() != row.eventTime()
             || !previous.entity().equals(row.entity())) {
-          here = standings(row.entity(), row.eventTime());
+          here = standings(row.entity(), row.eventTime(), NulledKeys.NONE);
         }
         previous = row;
         List<Standing> there =
@@ -166,6 +169,7 @@ public final class MirrorNotes {
         versions ->
             versions.stream()
                 .filter(version -> isOf(id, isView, version.block().columns(), version.row()))
+                .filter(version -> !nulled.takesRow(version.block().columns(), version.row()))
                 .sorted(Version.BY_STRENGTH.reversed())
                 .map(version -> copy(version, types, nulled))
                 .filter(test)

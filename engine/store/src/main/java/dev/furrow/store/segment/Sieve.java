@@ -139,7 +139,9 @@ public final class Sieve {
   /** Whether a block loses a row, or a key. If so, {@link #kept} has what stays. */
   private boolean sift(BlockView block, @Nullable Predicate<Removal.Row> goes, NulledKeys nulled) {
     if (block.minTime >= rule.before()
-        || (goes == null && !nulled.anyWithin(block.minTime, block.maxTime))) {
+        || (goes == null
+            && !nulled.anyWithin(block.minTime, block.maxTime)
+            && !needsMending(block))) {
       return false;
     }
     block.unpackTo(rows);
@@ -148,12 +150,38 @@ public final class Sieve {
     boolean losesKey = false;
     for (int row = 0; row < rows.size(); row++) {
       candidate.row = row;
-      if (goes == null || candidate.acceptedAt() > acceptedBy || !goes.test(candidate)) {
+      if ((goes == null || candidate.acceptedAt() > acceptedBy || !goes.test(candidate))
+          && !nulled.takesRow(rows, row)) {
         losesKey |= nulled.applyTo(rows, row);
+        losesKey |= candidate.acceptedAt() <= acceptedBy && mend(row);
         kept.append(rows, row);
       }
     }
     return losesKey || kept.size() < rows.size();
+  }
+
+  private boolean needsMending(BlockView block) {
+    for (int field : rule.mendedFields()) {
+      for (int row = 0; row < block.rows; row++) {
+        if (!block.isNull(field, row)
+            && rule.mend(block.text(field, row), block.time(row)) != null) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean mend(int row) {
+    boolean hasChanged = false;
+    for (int field : rule.mendedFields()) {
+      if (candidate.value(field) instanceof String text
+          && rule.mend(text, candidate.eventTime()) instanceof String mended) {
+        rows.setText(Columns.FIRST_FIELD + field, row, mended);
+        hasChanged = true;
+      }
+    }
+    return hasChanged;
   }
 
   private final class Candidate implements Removal.Row {

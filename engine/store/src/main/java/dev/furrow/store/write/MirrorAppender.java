@@ -61,6 +61,7 @@ final class MirrorAppender {
   /** By a view's place, the last row that changed it. Every copy must store them in one order. */
   private final Map<Place, Integer> lastChanges = new LinkedHashMap<>();
 
+  private final NulledKeyFinder nulledKeys = new NulledKeyFinder(false);
   private final RowBatch.Builder kept;
   private final RowBatch.Builder notes = new RowBatch.Builder(Standing.TYPES);
 
@@ -106,7 +107,9 @@ final class MirrorAppender {
     Rivalry here =
         places.computeIfAbsent(
             placeOf(row),
-            place -> new Rivalry(stored.standings(place.entity, place.time), new HashMap<>()));
+            place ->
+                new Rivalry(
+                    stored.standings(place.entity, place.time, nulledAt(row)), new HashMap<>()));
     ChangeStamp reset = resets.of(table.id()).reset();
     if (rows.stamp(row).kind() == ChangeStamp.Kind.SWEEP) {
       sweep(row, here, requireNonNull(reset));
@@ -232,14 +235,12 @@ final class MirrorAppender {
   }
 
   private NulledKeys nulledAt(int row) {
+    if (table.erased().isEmpty()) {
+      return NulledKeys.NONE;
+    }
     TimeRange instant = new TimeRange(rows.eventTime(row), rows.eventTime(row) + 1);
-    return new NulledKeyFinder(false)
-        .find(
-            tables.get(TableSchema.NULLED_KEYS_ID),
-            table,
-            rows.entity(row),
-            instant,
-            EventFinder.EVER);
+    return nulledKeys.find(
+        tables.get(TableSchema.NULLED_KEYS_ID), table, rows.entity(row), instant, EventFinder.EVER);
   }
 
   /** Of the rows that share an entity and a time, a view has the one with the greatest id. */

@@ -9,6 +9,7 @@ import dev.furrow.core.Times;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
 import dev.furrow.server.decisions.ErasedDecisions;
+import dev.furrow.server.decisions.KeysInDecisions;
 import dev.furrow.server.decisions.ShardedLog;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
@@ -41,7 +42,7 @@ public final class DecisionSearch {
             calls,
             workers,
             Decision.TABLE,
-            Decision::of,
+            row -> Decision.of(KeysInDecisions.of(timeline.catalog()).hiddenIn(row)),
             Decision.class,
             DecisionFilter.class);
     lookUp =

@@ -27,6 +27,7 @@ import dev.furrow.server.audit.DecisionRoutes;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
 import dev.furrow.server.decisions.ErasedDecisions;
+import dev.furrow.server.decisions.KeysInDecisions;
 import dev.furrow.server.http.Access;
 import dev.furrow.server.http.Bodies;
 import dev.furrow.server.http.Disclosures;
@@ -325,10 +326,11 @@ public final class ExportRoutes implements RouteGroup {
     Map<DecisionId, Lifetime> stored = new HashMap<>();
     List<Decision> found = new ArrayList<>();
     for (Lifetime one : rows) {
-      Decision decision = Decision.of(one.row());
+      RowVersion row = KeysInDecisions.of(timeline.catalog()).hiddenIn(one.row());
+      Decision decision = Decision.of(row);
       if (!erased.test(decision)) {
         found.add(decision);
-        stored.put(decision.id(), one);
+        stored.put(decision.id(), new Lifetime(row, one.from(), one.until()));
       }
     }
     int reasons = Decision.TABLE.indexOf("reasons");

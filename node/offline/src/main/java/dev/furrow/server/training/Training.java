@@ -69,6 +69,7 @@ public final class Training {
   private final Workers workers;
   private final Evaluators evaluators;
   private final Gatherer gatherer;
+  private final UnknownKeys unknownKeys;
   private final ShardCall<byte[], byte[]> inShard;
   private final Cache<Columns, Compiled> compiled = PlanCaches.create(Compiled::plan);
 
@@ -89,6 +90,7 @@ public final class Training {
     this.timeline = timeline;
     this.workers = workers;
     this.evaluators = evaluators;
+    unknownKeys = new UnknownKeys(timeline, calls);
     inShard = calls.cancellable("training-rows", ShardCalls.Pace.BACKGROUND, this::evaluateHere);
   }
 
@@ -156,7 +158,12 @@ public final class Training {
             .toArray();
     Plan plan = plan(recipe);
     List<Others> found = plan.hasParts() ? gather(recipe, plan, labels) : List.of();
-    return Rerouting.call(timeline, map -> askAll(map, recipe, plan, head, labels, found));
+    TrainingRows rows =
+        Rerouting.call(timeline, map -> askAll(map, recipe, plan, head, labels, found));
+    if (findUnknown) {
+      unknownKeys.among(plan, labels, recipe.snapshot()).stream().forEach(rows::markUnknown);
+    }
+    return rows;
   }
 
   private List<Others> gather(Recipe recipe, Plan plan, RowBatch labels) {

@@ -96,7 +96,14 @@ public final class TrainingRows {
     return (bits(row, types.length) & DEGRADED) != 0;
   }
 
-  /** Whether no table had any row of the entity, even by the snapshot. */
+  void markUnknown(int row) {
+    if (!isGone(row)) {
+      LONGS.set(
+          answers[row], starts[row] + types.length * Long.BYTES, bits(row, types.length) | UNKNOWN);
+    }
+  }
+
+  /** Whether no table had any row of one of the label's keys, even by the snapshot. */
   public boolean isUnknown(int row) {
     return (bits(row, types.length) & UNKNOWN) != 0;
   }

@@ -56,6 +56,7 @@ public final class KeysInRows {
           table.id(),
           KeyFields.of(catalog, table.id()).stream()
               .filter(field -> types.contains(field.entityType()))
+              .filter(field -> !field.isId() || !Obstacles.awaitsLoad(catalog, table.id(), through))
               .toList());
     }
     byTable.values().removeIf(List::isEmpty);

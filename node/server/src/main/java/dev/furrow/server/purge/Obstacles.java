@@ -76,13 +76,18 @@ public final class Obstacles {
         "the loads that began before it to be published or abandoned",
         one ->
             catalog.pendingLoads().stream()
-                .anyMatch(
-                    load ->
-                        load.begunAt() <= one.since()
-                            && catalog
-                                .erased(load.tableId())
-                                .keyTypes()
-                                .contains(one.entityType())));
+                    .anyMatch(
+                        load ->
+                            load.begunAt() <= one.since()
+                                && catalog
+                                    .erased(load.tableId())
+                                    .keyTypes()
+                                    .contains(one.entityType()))
+                || (catalog.tables().stream()
+                    .anyMatch(
+                        table ->
+                            one.entityType().equals(table.schema().idColumn())
+                                && awaitsLoad(catalog, table.id(), through))));
     Set<Long> inReject =
         inRejects.onAll(instant, instant).stream().flatMap(Stream::of).collect(Collectors.toSet());
     obstacles.put(REJECTS, ofKeysErasedAt(inReject));
@@ -110,6 +115,12 @@ public final class Obstacles {
                         .collect(Collectors.toSet()))));
     holds.removeIf(hold -> hold.erasures().isEmpty());
     return new Purge(instant, through, holds, Horizons.dueIn(catalog), Times.NEVER);
+  }
+
+  /** Such a table must lose no row with its id, since a load's are counted when it is published. */
+  static boolean awaitsLoad(Catalog catalog, int tableId, long through) {
+    return catalog.pendingLoads().stream()
+        .anyMatch(load -> load.tableId() == tableId && load.begunAt() <= through);
   }
 
   private Set<Integer> placesInEvidence(Catalog catalog) {

@@ -17,6 +17,7 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.Disclosure;
 import dev.furrow.server.decisions.ErasedDecisions;
+import dev.furrow.server.decisions.KeysInDecisions;
 import dev.furrow.server.kafka.rejects.ErasedRejects;
 import dev.furrow.server.loads.ErasedExamples;
 import dev.furrow.store.Loads;
@@ -72,11 +73,7 @@ final class Removals implements Removal {
   @Override
   public @Nullable Rule of(int tableId) {
     return switch (tableId) {
-      case TableSchema.DECISIONS_ID ->
-          ofLog(
-              Decision.TABLE,
-              inLogs.stream().map(Erasure::hashes).toList(),
-              (erased, row) -> erased.test(Decision.of(row)));
+      case TableSchema.DECISIONS_ID -> ofDecisions();
       case TableSchema.DISCLOSURES_ID ->
           ofLog(
               Disclosure.TABLE,
@@ -100,6 +97,35 @@ final class Removals implements Removal {
       case TableSchema.LOAD_EXAMPLES_ID -> ErasedExamples.rule(catalog, purge);
       default -> catalog.findTable(tableId) instanceof Table table ? ofTable(table) : null;
     };
+  }
+
+  private Rule ofDecisions() {
+    Rule own =
+        ofLog(
+            Decision.TABLE,
+            inLogs.stream().map(Erasure::hashes).toList(),
+            (erased, row) -> erased.test(Decision.of(row)));
+    return unfinished.isEmpty() || !catalog.cluster().follows(Level.V0_6, purge.instant())
+        ? own
+        : new MendingOthers(own, new KeysInDecisions(catalog.erasures(), purge.through()));
+  }
+
+  /** Any entity's decision may name an erased key. */
+  private record MendingOthers(Rule own, KeysInDecisions keys) implements Rule {
+    @Override
+    public @Nullable Predicate<Row> of(EntityKey entity) {
+      return own.of(entity);
+    }
+
+    @Override
+    public List<Integer> mendedFields() {
+      return KeysInDecisions.FIELDS;
+    }
+
+    @Override
+    public @Nullable String mend(String text, long eventTime) {
+      return keys.hiddenIn(text, eventTime);
+    }
   }
 
   /** A model's subject may have no table. */

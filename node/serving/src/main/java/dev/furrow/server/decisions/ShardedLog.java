@@ -212,11 +212,22 @@ public final class ShardedLog<T extends Logged> {
 
   private ShardWrite withoutErased(ShardWrite write) {
     ErasedDecisions erased = new ErasedDecisions(timeline.catalog());
+    KeysInDecisions others = KeysInDecisions.of(timeline.catalog());
     RowBatch rows = write.rows();
     RowBatch.Builder kept = new RowBatch.Builder(rows.types());
     for (int row = 0; row < rows.size(); row++) {
-      if (!isErased.test(erased, asStored(rows, row))) {
+      RowVersion stored = asStored(rows, row);
+      if (isErased.test(erased, stored)) {
+        continue;
+      }
+      RowVersion hidden = table.equals(Decision.TABLE) ? others.hiddenIn(stored) : stored;
+      if (hidden.equals(stored)) {
         kept.add(rows, row);
+      } else {
+        Row mended = rows.valuesOf(row).entity(stored.entity()).time(stored.eventTime());
+        KeysInDecisions.FIELDS.forEach(
+            field -> mended.setString(field, (String) hidden.value(field)));
+        kept.add(mended.id(rows.numericId(row)));
       }
     }
     return ShardWrite.streamed(

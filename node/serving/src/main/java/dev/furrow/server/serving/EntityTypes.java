@@ -59,11 +59,25 @@ public final class EntityTypes {
     for (Table table : catalog.tables()) {
       if (cutOffBefore(catalog, table) != Times.BEGINNING
           && !types.contains(of(table))
-          && mayKnow(store, table, key, sight)) {
+          && mayKnow(Reader.waiting(), store, table, key, sight)) {
         types.add(of(table));
       }
     }
     return types;
+  }
+
+  /** Those of some keys of a type that none of its tables had by then. Without tables, none. */
+  public static List<EntityKey> unknown(
+      ShardStore store, Catalog catalog, String type, List<EntityKey> keys, long asOf) {
+    List<Table> tables = catalog.tables().stream().filter(table -> of(table).equals(type)).toList();
+    Sight sight = Sight.at(asOf, catalog::loadStates);
+    Reader reader = Reader.waiting();
+    return tables.isEmpty()
+        ? List.of()
+        : keys.stream()
+            .filter(
+                key -> tables.stream().noneMatch(one -> mayKnow(reader, store, one, key, sight)))
+            .toList();
   }
 
   /** Copies differ in which earlier rows they still have. */
@@ -72,11 +86,12 @@ public final class EntityTypes {
     return cutoffs.isEmpty() ? Times.BEGINNING : cutoffs.getLast().before();
   }
 
-  private static boolean mayKnow(ShardStore store, Table table, EntityKey key, Sight sight) {
+  private static boolean mayKnow(
+      Reader reader, ShardStore store, Table table, EntityKey key, Sight sight) {
     try {
       return table.kind() == Table.Kind.SOURCE
-          ? Reader.waiting().hasEvent(store, table.id(), key, sight)
-          : Reader.waiting().hasValue(store, table.id(), key, sight);
+          ? reader.hasEvent(store, table.id(), key, sight)
+          : reader.hasValue(store, table.id(), key, sight);
     } catch (FurrowException e) {
       e.rethrowUnless(ErrorCode.GONE);
       return true;

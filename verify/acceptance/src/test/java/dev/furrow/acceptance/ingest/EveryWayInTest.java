@@ -309,6 +309,9 @@ class EveryWayInTest {
             Map.of("loan", 5L, "op", "d"), "'op' may say",
             Map.of("loan", 5L, "is_deleted", true), "'is_deleted' may say",
             Map.of("loan", 5L, "meta", Map.of("__op", "d")), "'meta.__op' may say",
+            Map.of("loan", 5L, "operation", "D"), "'operation' may say",
+            Map.of("loan", 5L, "action", "DELETE"),
+                "'action' (with a value such as delete) may say",
             Map.of("loan", 5L, "note", "x"), "5",
             Map.of("loan", 5L, "op_type", "debit"), "5",
             Map.of("trace", "x"), "null");
@@ -321,7 +324,9 @@ class EveryWayInTest {
           table("names", way, "optional: [loan], ignore: [trace, op_type], fields: {loan: long}");
       for (var expected : outcomes.entrySet()) {
         boolean isNested = expected.getKey().containsKey("meta");
-        if (isNested && way.isFlat() && way != Way.PUSH) {
+        // A table's columns go by their names alone.
+        boolean isByValue = expected.getKey().containsKey("action");
+        if ((isNested || isByValue) && way.isFlat() && way != Way.PUSH) {
           continue;
         }
         long key = ++lastKey;

@@ -6,6 +6,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.RecordMember;
 import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.UndeclaredNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -141,12 +142,13 @@ final class AvroRows extends FramedRows {
       RecordMember object, Schema record, Schema.Field field, ReadingRules rules) {
     RecordMember member = memberFor(object, record, field);
     if (member == null) {
-      List<String> names = noteUndeclared(object.pathTo(field.name()), field, AvroRows::membersOf);
+      String path = object.pathTo(field.name());
+      List<String> names = noteUndeclared(path, field, AvroRows::membersOf);
       return () -> {
         for (String name : names) {
           undeclaredInRow.add(name);
         }
-        skip(field.schema(), 0);
+        skipUndeclared(path, field.schema());
       };
     }
     List<?> tags = field.getObjectProp("confluent:tags") instanceof List<?> own ? own : List.of();
@@ -159,6 +161,20 @@ final class AvroRows extends FramedRows {
     return member.cell() instanceof Cell cell
         ? filler(cell, field.schema())
         : nested(member, field.schema(), rules);
+  }
+
+  private void skipUndeclared(String path, Schema declared) throws IOException {
+    Schema type = declared.isUnion() ? declared.getTypes().get(in.readIndex()) : declared;
+    switch (type.getType()) {
+      case ENUM -> noteText(path, type.getEnumSymbols().get(in.readEnum()));
+      case STRING -> {
+        byte[] text = bytes(in.readLong());
+        if (text.length > 0 && UndeclaredNames.maySayDelete(text.length, text[0])) {
+          noteText(path, new String(text, UTF_8));
+        }
+      }
+      default -> skip(type, 0);
+    }
   }
 
   private static Map<String, Schema.Field> membersOf(Schema.Field field) {

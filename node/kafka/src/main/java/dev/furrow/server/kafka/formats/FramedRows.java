@@ -181,6 +181,14 @@ abstract class FramedRows {
     return names;
   }
 
+  /** Notes the text of a field that is not read. */
+  final void noteText(String path, String text) {
+    if (!path.startsWith(RecordMember.ENVELOPE)
+        && UndeclaredNames.sayingDelete(path, text) instanceof String sign) {
+      undeclaredInRow.add(sign);
+    }
+  }
+
   /** The digits are a big-endian number in two's complement. */
   static void fillDecimal(Cell cell, byte[] digits, int scale) {
     if (digits.length > LONGEST_DECIMAL) {

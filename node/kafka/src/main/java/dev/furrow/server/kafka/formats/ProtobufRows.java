@@ -65,8 +65,11 @@ final class ProtobufRows extends FramedRows {
       if (object.get(field.getName()) instanceof RecordMember member) {
         fields.add(reader(member, field, transformed));
       } else {
-        names.addAll(
-            noteUndeclared(object.pathTo(field.getName()), field, ProtobufRows::membersOf));
+        String path = object.pathTo(field.getName());
+        names.addAll(noteUndeclared(path, field, ProtobufRows::membersOf));
+        if (WireMessage.mayHoldWord(field)) {
+          fields.add(message -> noteText(path, message.word(field)));
+        }
       }
     }
     if (!names.isEmpty()) {

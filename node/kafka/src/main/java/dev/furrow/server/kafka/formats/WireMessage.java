@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.formats;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -9,6 +10,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import dev.furrow.core.rows.RecordMember;
 import dev.furrow.core.rows.RowChecks;
+import dev.furrow.core.rows.UndeclaredNames;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -24,6 +26,7 @@ final class WireMessage {
   private final @Nullable RecordMember wanted;
   private final Map<FieldDescriptor, Object> values = new HashMap<>();
   private final Map<OneofDescriptor, FieldDescriptor> chosen = new HashMap<>();
+  private final Map<FieldDescriptor, String> words = new HashMap<>();
   private final BitSet written = new BitSet();
   private final BitSet disallowed = new BitSet();
 
@@ -68,11 +71,38 @@ final class WireMessage {
   private void merge(CodedInputStream in) throws IOException {
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
-      if (field != null && begin(field, tag) && isWanted(field)) {
+      boolean isOfItsKind = field != null && begin(field, tag);
+      if (field != null && isOfItsKind && isWanted(field)) {
         values.put(field, read(field, in));
+      } else if (field != null && isOfItsKind && mayHoldWord(field)) {
+        noteWord(field, in);
       } else if (!in.skipField(tag)) {
         throw new InvalidProtocolBufferException("a group ends that did not begin");
       }
+    }
+  }
+
+  static boolean mayHoldWord(FieldDescriptor field) {
+    return !field.isRepeated()
+        && (field.getType() == FieldDescriptor.Type.STRING
+            || field.getType() == FieldDescriptor.Type.ENUM);
+  }
+
+  /** Of a field that is not wanted, its symbol, or its text if that may say "delete". */
+  String word(FieldDescriptor field) {
+    return words.getOrDefault(field, "");
+  }
+
+  private void noteWord(FieldDescriptor field, CodedInputStream in) throws IOException {
+    if (field.getType() == FieldDescriptor.Type.STRING) {
+      ByteString text = in.readBytes();
+      if (!text.isEmpty() && UndeclaredNames.maySayDelete(text.size(), text.byteAt(0))) {
+        words.put(field, text.toStringUtf8());
+      }
+    } else if (field.getEnumType().findValueByNumber(in.readEnum())
+        instanceof EnumValueDescriptor symbol) {
+      // Protobuf's style has each symbol start with its enum's name.
+      words.put(field, symbol.getName().substring(symbol.getName().lastIndexOf('_') + 1));
     }
   }
 

@@ -1,0 +1,25 @@
+# After `purged`, a branch's ids and another entity's decision gave the key back
+
+**Found by** a tester (a model), as what [1540](1540-purged-rested-on-a-search.md) left.
+
+## Ids
+
+| Option | Why not |
+|---|---|
+| Refuse an `id` that is named as an entity type | A borrower's loans with `id: loan_id` are the plainest table that a lender has. |
+| Never say `purged` while such a row exists | True, but nobody could do anything about it. |
+| Give the row a stand-in id | Versions in two files would be two rows until both were rewritten, blocks would have to be sorted again, and ties would change their order. |
+| **Take the whole row, by the same note that nulls a field** | Chosen. The row's identity has the key, as under a composite key. Any subset of its versions can go in any order. |
+
+The price is that every value of that table is marked while its window has the row, and earlier instants get 410. An entity that loses its only rows stays known, or copies would differ.
+A row that is sent again is dropped, and in a load becomes a retraction, since loads are counted. A flattened feed looks ids up as it applies its log, so it is left out. So is a change feed's view, whose rows have no id to go by.
+
+## Decisions
+
+A merchant's decision that names the borrower is the merchant's record, so it stays, with `(erased)` for the key. Readers show that from the erasure on, so they need no note, and the purge only writes what they show.
+
+A null or a missing key was the first plan. But a replay takes a null for a real one, and a gate counts a missing key against its candidate. `Entities` and `Inputs` answer 410 for the word, so no path can score it.
+
+**Tests.** `NamedKeysTwinTest`, and `NamedKeysTest`, which searches a real node's files.
+
+**Cost.** Each purge reads the `entities` and inputs of every decision, and parses those that have an erased type's name. Not timed.

@@ -1,0 +1,10 @@
+# A deletion under `operation` or `action` was stored as a row
+
+**Found by** a tester (a model), as what [1560](1560-undeclared-names.md) left.
+
+**Fix.** `operation` and its like are asked about as `op` is. Names such as `type`, `action` and `eventName` are too common for that, so there the text counts: a row in which any undeclared name says `delete` or `remove` is refused until `ignore` lists the name.
+
+**What no fix can tell.** `"status": 9` is a deletion at one lender and a settled loan at the next, in the same bytes. Only refusing every undeclared name would ask, and 1560 says why we don't.
+CSV, Parquet and frames go by names alone, since their undeclared columns are never decoded.
+
+**Tests.** `UndeclaredNamesTest`, and `EveryWayInTest.noWayIgnoresANameThatMayCarryARowsMeaning`.

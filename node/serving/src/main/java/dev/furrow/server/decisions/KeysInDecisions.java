@@ -1,0 +1,85 @@
+package dev.furrow.server.decisions;
+
+import dev.furrow.catalog.Catalog;
+import dev.furrow.core.Entities;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedKeys;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.Json;
+import dev.furrow.core.Level;
+import dev.furrow.core.Times;
+import dev.furrow.store.RowVersion;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Puts {@link Entities#ERASED} in place of the erased keys that another entity's decision names: in
+ * its {@code entities}, or in an input with the name of their type. Every reader of the log does so
+ * at once, and so can't tell whether its copy has purged them.
+ *
+ * @param through the last erasure that counts
+ */
+public record KeysInDecisions(ErasedKeys keys, long through) {
+  /** The fields that can have some. */
+  public static final List<Integer> FIELDS =
+      List.of(Decision.TABLE.indexOf("inputs"), Decision.TABLE.indexOf("entities"));
+
+  public static KeysInDecisions of(Catalog catalog) {
+    boolean applies = catalog.cluster().level().isAtLeast(Level.V0_6);
+    return new KeysInDecisions(applies ? catalog.erasures() : ErasedKeys.NONE, Times.NEVER);
+  }
+
+  public RowVersion hiddenIn(RowVersion row) {
+    List<@Nullable Object> values = null;
+    for (int field : FIELDS) {
+      if (row.value(field) instanceof String json
+          && hiddenIn(json, row.eventTime()) instanceof String rest) {
+        values = values == null ? new ArrayList<>(row.values()) : values;
+        values.set(field, rest);
+      }
+    }
+    return values == null
+        ? row
+        : new RowVersion(
+            row.entity(),
+            row.eventTime(),
+            row.id(),
+            row.acceptedAt(),
+            row.loadId(),
+            row.retraction(),
+            row.standing(),
+            values);
+  }
+
+  /** One of those fields of a decision of some time without them, or null if it has none. */
+  public @Nullable String hiddenIn(String json, long time) {
+    if (time > keys.newestAt()) {
+      return null;
+    }
+    ObjectNode object = null;
+    boolean hasChanged = false;
+    for (String type : keys.entityTypes()) {
+      // A purge asks this of every decision, and most need no parsing.
+      if (json.startsWith("{") && json.contains(type)) {
+        object = object == null ? Json.MAPPER.readTree(json).asObject() : object;
+        if (keyIn(object.path(type)) instanceof EntityKey key
+            && keys.of(List.of(type)).erasedSince(key, through) >= time) {
+          object.put(type, Entities.ERASED);
+          hasChanged = true;
+        }
+      }
+    }
+    return hasChanged ? String.valueOf(object) : null;
+  }
+
+  private static @Nullable EntityKey keyIn(JsonNode value) {
+    try {
+      return value.isString() || value.isNumber() ? EntityKey.of(value.asString()) : null;
+    } catch (FurrowException noKey) {
+      return null;
+    }
+  }
+}
