@@ -650,3 +650,4 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1604](bugs/1604-purged-key-in-ids-and-decisions.md) | After `purged`, a branch's ids and another entity's decision gave the key back |
 | [1605](bugs/1605-second-key-trains-as-zeros.md) | A mistyped second key trained as zeros |
 | [1606](bugs/1606-deletion-under-another-name.md) | A deletion under `operation` or `action` was stored as a row |
+| [1607](bugs/1607-zone-spelt-by-its-id.md) | A zone that a row spelt by its id went by the reader's Java |

@@ -10,4 +10,4 @@
 
 **Test.** `ZoneRulesTest`, which also tests that a node reports a later law.
 
-**Cost.** Each such table repeats its zone's rules. A zone that no feature counts, or that only a row or `--time-zone` names, still goes by the reader's Java.
+**Cost.** Each such table repeats its zone's rules. A zone that no feature counts, or that only a row or `--time-zone` names, went by the reader's Java, until [1607](1607-zone-spelt-by-its-id.md) ended the last of those.

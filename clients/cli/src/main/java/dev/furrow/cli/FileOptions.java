@@ -39,7 +39,8 @@ sealed class FileOptions extends TextOptions permits RowOptions {
             timeZone != null ? timeZone : defined.zone(),
             timeUnit != null ? timeUnit : defined.unit(),
             timeFormat != null ? timeFormat : defined.format(),
-            defined.calendar());
+            defined.calendar(),
+            defined.laws());
     if (timeFormat != null && rules.lacksZone()) {
       throw FurrowException.badInput(
           "--time-format needs the zone that such times are in; add --time-zone UTC, or one such as Europe/Prague");

@@ -8,6 +8,7 @@ import dev.furrow.catalog.views.View;
 import dev.furrow.core.Level;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
+import dev.furrow.core.ZoneLaws;
 import dev.furrow.core.rows.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,11 +78,38 @@ final class CalendarRules {
     return deliberation.done();
   }
 
+  static Result report(Deliberation deliberation, ZoneLaws laws) {
+    for (Table table : deliberation.catalog.tables()) {
+      if (deliberation.since(Level.V0_6)
+          && table.schema().timeRules().lacksLawsOf(laws.release())) {
+        deliberation.change(new Change.PutTable(withLaws(table, laws)));
+      }
+    }
+    return deliberation.done();
+  }
+
+  private static Table withLaws(Table table, ZoneLaws laws) {
+    TableSchema schema = table.schema();
+    return schema.timeRules().lacksLawsOf(laws.release())
+        ? table.with(
+            schema.withTime(schema.timeColumn(), schema.timeRules().withLaws(laws)), table.stream())
+        : table;
+  }
+
   /**
    * Has the table's local times read by the rules that windows count in, and never by those of a
    * reader's own Java. The leader's stand in until a node has reported the zone.
    */
-  static Table withKeptRules(Deliberation deliberation, Table table) {
+  static Table withKeptRules(Deliberation deliberation, Table given) {
+    Table table = given;
+    if (deliberation.since(Level.V0_6) && table.schema().timeRules().spellsZones()) {
+      table = withLaws(table, ZoneLaws.ofThisJava());
+      for (Table other : deliberation.catalog.tables()) {
+        if (other.schema().timeRules().laws() instanceof ZoneLaws laws) {
+          table = withLaws(table, laws);
+        }
+      }
+    }
     if (!(table.days() instanceof LocalDays own)) {
       return table;
     }

@@ -38,6 +38,7 @@ import dev.furrow.core.Micros;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
+import dev.furrow.core.ZoneLaws;
 import dev.furrow.core.backup.ArchiveSettings;
 import java.time.Duration;
 import java.util.List;
@@ -510,6 +511,9 @@ public sealed interface Command {
 
   /** Gives a zone's rules as a node's Java has them, in a release of the time zone database. */
   record ReportZoneRules(String release, LocalDays days) implements Internal {}
+
+  /** From a node whose Java is newer than a table's, if its times may name any zone. */
+  record ReportZoneLaws(ZoneLaws laws) implements Internal {}
 
   /** Says that the shards had no row past an event time when an erasure was accepted. */
   record BoundErasure(@Micros long at, long newestEvent) implements Internal {}

@@ -125,6 +125,7 @@ final class Rules {
       case Command.EndGap end -> GapRules.end(deliberation, end);
       case Command.ReportHttpRows report -> PostRules.report(deliberation, report);
       case Command.ReportNoHttpRows report -> PostRules.report(deliberation, report);
+      case Command.ReportZoneLaws report -> CalendarRules.report(deliberation, report.laws());
       case Command.ReportZoneRules report -> CalendarRules.report(deliberation, report);
       case Command.OnGap onGap -> GapRules.settle(deliberation, onGap);
       case Command.RegisterModel register -> ModelRules.register(deliberation, register.spec());

@@ -1,6 +1,7 @@
 package dev.furrow.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.client.Body;
@@ -68,6 +69,9 @@ class ZoneRulesTest {
       new Owner(client)
           .apply(
               "sources: [{name: uncounted, team: cards, entity: borrower, id: id, time: at, time_zone: Europe/Dublin, watermark: caught_up}]");
+      new Owner(client)
+          .apply(
+              "sources: [{name: abroad, team: cards, entity: borrower, id: id, time: at, time_format: yyyy-MM-dd HH:mm VV, watermark: caught_up}]");
 
       Path classes =
           Path.of(LaterJava.class.getProtectionDomain().getCodeSource().getLocation().toURI());
@@ -81,8 +85,12 @@ class ZoneRulesTest {
           .ignoreExceptions()
           .until(
               () -> !calendarOf(client, "uncounted").equals(LocalDays.of("Europe/Dublin").text()));
+      awaitText(client, "/v1/tables/abroad", "2999a");
       restart();
 
+      client.write("abroad", rowIn("Etc/UTC"));
+      assertThatThrownBy(() -> client.write("abroad", rowIn("Europe/Dublin")))
+          .hasMessageContaining("a law of 2999a that this reader's Java lacks");
       assertThat(week(client, "ledger", before)).isEqualTo(7);
       define(client, "newer");
       for (String source : List.of("ledger", "newer")) {
@@ -107,6 +115,10 @@ class ZoneRulesTest {
           .containsExactly(
               Times.parse("2026-01-05T01:00:00Z"), Times.parse("2026-01-05T01:00:00Z"));
     }
+  }
+
+  private static Body rowIn(String zone) {
+    return Body.json(Map.of("borrower", 1, "id", 1, "at", "2026-01-05 10:00 " + zone));
   }
 
   private static String calendarOf(FurrowClient client, String table) {

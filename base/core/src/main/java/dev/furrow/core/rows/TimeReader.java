@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
+import dev.furrow.core.ZoneLaws;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
@@ -20,7 +21,9 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -76,6 +79,7 @@ final class TimeReader {
 
   private Form last = Form.SPELT;
 
+  private final Map<ZoneId, Boolean> isAmended = new HashMap<>();
   private final TimeRules rules;
   private final @Nullable ZoneId zone;
   private final @Nullable DateTimeFormatter formatter;
@@ -329,6 +333,19 @@ final class TimeReader {
         written == null ? zone : ZoneId.of(written));
   }
 
+  private ZoneRules ownRulesOf(ZoneId where) {
+    ZoneLaws laws = rules.laws();
+    if (laws != null
+        && !(where instanceof ZoneOffset)
+        && isAmended.computeIfAbsent(where, laws::amends)) {
+      throw Cell.bad(
+          where,
+          "has a law of %s that this reader's Java lacks; update that Java, or write the offset"
+              .formatted(laws.release()));
+    }
+    return where.getRules();
+  }
+
   private long resolve(LocalDate date, @Nullable LocalTime time, @Nullable ZoneId where) {
     if (where == null) {
       throw Cell.bad(
@@ -338,7 +355,7 @@ final class TimeReader {
     }
     LocalDays kept = rules.calendar();
     ZoneRules clocks =
-        kept != null && where.getId().equals(kept.zone()) ? kept.rules() : where.getRules();
+        kept != null && where.getId().equals(kept.zone()) ? kept.rules() : ownRulesOf(where);
     LocalDateTime local = time == null ? date.atStartOfDay() : date.atTime(time);
     ZoneOffsetTransition change = clocks.getTransition(local);
     if (change == null || (time == null && change.isOverlap())) {

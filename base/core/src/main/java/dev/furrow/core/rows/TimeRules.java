@@ -4,6 +4,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
+import dev.furrow.core.ZoneLaws;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -37,12 +38,14 @@ import org.jspecify.annotations.Nullable;
  *     definition {@link #lacksZone}. A two-digit year may have its first year behind it, in braces
  * @param calendar the cluster's rules for the zone, if it keeps any. They go before the reader's
  *     Java
+ * @param laws the newest that the cluster has known, if the format {@link #spellsZones}
  */
 public record TimeRules(
     @Nullable String zone,
     @Nullable String unit,
     @Nullable String format,
-    @Nullable LocalDays calendar) {
+    @Nullable LocalDays calendar,
+    @Nullable ZoneLaws laws) {
   public static final TimeRules STRICT = new TimeRules(null, null, null);
 
   private static final List<String> UNITS = List.of("s", "ms", "us", "ns");
@@ -74,11 +77,25 @@ public record TimeRules(
   }
 
   public TimeRules(@Nullable String zone, @Nullable String unit, @Nullable String format) {
-    this(zone, unit, format, null);
+    this(zone, unit, format, null, null);
   }
 
   public TimeRules withCalendar(LocalDays days) {
-    return new TimeRules(zone, unit, format, days);
+    return new TimeRules(zone, unit, format, days, laws);
+  }
+
+  public TimeRules withLaws(ZoneLaws newest) {
+    return new TimeRules(zone, unit, format, calendar, newest);
+  }
+
+  /** Whether it needs the {@link #laws}, and has none or older ones. */
+  public boolean lacksLawsOf(String release) {
+    return spellsZones() && (laws == null || release.compareTo(laws.release()) > 0);
+  }
+
+  /** Whether a time in the format may name any region, as in {@code America/Asuncion}. */
+  public boolean spellsZones() {
+    return format != null && format.replaceAll("'[^']*+'", "").matches("(?s).*[Vzv].*");
   }
 
   /** Whether the format spells times without a zone, and nothing says which they are in. */

@@ -4,8 +4,10 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.views.Calendars;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
+import dev.furrow.core.ZoneLaws;
 import dev.furrow.registry.Command;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.timeline.Timeline;
@@ -37,6 +39,12 @@ public final class ZoneRulesReporter implements AutoCloseable {
         Futures.await(
             timeline.submit(Actor.CLUSTER, null, new Command.ReportZoneRules(release, days)));
       }
+    }
+    String own = ZoneLaws.releaseOfThisJava();
+    if (catalog.cluster().level().isAtLeast(Level.V0_6)
+        && catalog.tables().stream().anyMatch(one -> one.schema().timeRules().lacksLawsOf(own))) {
+      Futures.await(
+          timeline.submit(Actor.CLUSTER, null, new Command.ReportZoneLaws(ZoneLaws.ofThisJava())));
     }
   }
 
