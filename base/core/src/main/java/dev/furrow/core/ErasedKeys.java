@@ -114,6 +114,9 @@ public final class ErasedKeys {
 
   /** False for most hashes that no erased key has, and cheap. */
   public boolean hasPlaceOf(long hash) {
+    if (isEmpty()) {
+      return false;
+    }
     int place = Erasure.placeOf(hash);
     Bucket bucket = buckets[bucketOf(place)];
     for (int i = 0; bucket != null && i < bucket.places.length; i++) {

@@ -34,6 +34,9 @@ public final class FlatJson {
   private static final int MAX_OTHER_NAMES = 256;
   private static final int MAX_LEAD_BYTES = 256;
   private static final int DECLINED = -1;
+  private static final int END = 16;
+  private static final int KIND = 32;
+  private static final int NUMBER = 40;
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = ONES << 7;
   private static final Kind[] KINDS = Kind.values();
@@ -98,13 +101,14 @@ public final class FlatJson {
   private final Name opening = new Name("", -1, -1);
   private final List<Name> byNumber = new ArrayList<>();
 
-  /** By member. Numbers, since storing a reference costs the collector something. */
-  private final int[] names;
+  /**
+   * Each as a number, since storing a reference costs the collector something. From the lowest bit:
+   * its value's start and end in 16 bits each, its kind in 8, and its name's number.
+   */
+  private final long[] members;
 
+  /** For each member, its {@link #index}. */
   private final int[] indexes;
-  private final byte[] kinds;
-  private final int[] starts;
-  private final int[] ends;
 
   /** A copy of the message. */
   private byte[] json = {};
@@ -112,6 +116,7 @@ public final class FlatJson {
   private long messages;
   private int objects;
   private int size;
+  private boolean hasNewNames;
 
   /** Takes the names that {@link #index} is to know. */
   public FlatJson(List<String> wanted) {
@@ -123,16 +128,14 @@ public final class FlatJson {
     inner = Stream.generate(() -> new FlatJson(List.of())).limit(objects).toList();
     this.wanted = wanted;
     int most = wanted.size() + MAX_OTHER_NAMES;
-    names = new int[most];
+    members = new long[most];
     indexes = new int[most];
-    kinds = new byte[most];
-    starts = new int[most];
-    ends = new int[most];
   }
 
   /** False if the message is not of the plain kind, or has a name twice. */
   public boolean split(byte[] message, int offset, int length) {
     if (length > MAX_BYTES) {
+      size = 0;
       return false;
     }
     if (json.length < length + PADDING) {
@@ -140,25 +143,48 @@ public final class FlatJson {
     }
     System.arraycopy(message, offset, json, 0, length);
     WORDS.set(json, length, 0L);
-    if (wanted.isEmpty() && known.size() == names.length) {
+    if (wanted.isEmpty() && known.size() == members.length) {
       forgetNames();
     }
-    messages++;
+    long number = ++messages;
+    byte[] bytes = json;
+    int before = size;
     size = 0;
     objects = 0;
+    hasNewNames = false;
     int at = skipSpace(0);
-    if (json[at] != '{') {
+    if (bytes[at] != '{') {
       return false;
     }
+    int count = 0;
     Name name = opening;
     do {
-      if (!name.next.leadsAt(json, at + 1) && !learnNext(name, at + 1)) {
+      if (!name.next.leadsAt(bytes, ++at) && !learnNext(name, at)) {
         return false;
       }
       name = name.next;
-      at = member(name, at + 1 + name.lead.length);
-    } while (at != DECLINED && json[at] == ',');
-    return at != DECLINED && json[at] == '}' && skipSpace(at + 1) == length;
+      at += name.lead.length;
+      long value = value(bytes, bytes[at] > ' ' ? at : skipSpace(at));
+      if (value < 0 || name.lastSeenIn == number || count == members.length) {
+        return false;
+      }
+      name.lastSeenIn = number;
+      indexes[count] = name.index;
+      members[count++] = value | (long) name.number << NUMBER;
+      at = endOf(value) + (value >>> KIND == 0 ? 1 : 0);
+      at = bytes[at] > ' ' ? at : skipSpace(at);
+    } while (bytes[at] == ',');
+    if (bytes[at] != '}' || skipSpace(at + 1) != length) {
+      return false;
+    }
+    size = count;
+    hasNewNames |= count != before;
+    return true;
+  }
+
+  /** False only if the message has the names of the one before, and that was split too. */
+  public boolean hasNewNames() {
+    return hasNewNames;
   }
 
   /** Where no name is wanted more than another, the first ones must not keep later ones out. */
@@ -173,7 +199,7 @@ public final class FlatJson {
   }
 
   public String name(int member) {
-    return byNumber.get(names[member]).text;
+    return byNumber.get((int) (members[member] >>> NUMBER)).text;
   }
 
   /** The place of the member's name among the wanted ones, or -1. */
@@ -182,11 +208,11 @@ public final class FlatJson {
   }
 
   public Kind kind(int member) {
-    return KINDS[kinds[member]];
+    return KINDS[(byte) (members[member] >>> KIND)];
   }
 
   public int length(int member) {
-    return ends[member] - starts[member];
+    return endOf(members[member]) - start(member);
   }
 
   /** The whole message, which the next one overwrites. */
@@ -196,11 +222,11 @@ public final class FlatJson {
 
   /** Where in {@link #bytes} the value starts, after any quote. */
   public int start(int member) {
-    return starts[member];
+    return (char) members[member];
   }
 
   public String text(int member) {
-    return new String(json, starts[member], length(member), US_ASCII);
+    return new String(json, start(member), length(member), US_ASCII);
   }
 
   /** The members of a value that is an object. */
@@ -212,21 +238,9 @@ public final class FlatJson {
     return inner.get(earlier);
   }
 
-  /** Returns where the token after the value starts. */
-  private int member(Name name, int valueStart) {
-    if (name.lastSeenIn == messages || size == names.length) {
-      return DECLINED;
-    }
-    name.lastSeenIn = messages;
-    names[size] = name.number;
-    indexes[size] = name.index;
-    int end = value(skipSpace(valueStart));
-    return end == DECLINED ? DECLINED : skipSpace(end);
-  }
-
   private boolean learnNext(Name previous, int from) {
     int start = skipSpace(from) + 1;
-    int end = json[start - 1] == '"' ? endOfText(start) : DECLINED;
+    int end = json[start - 1] == '"' ? endOfText(json, start) : DECLINED;
     if (end == DECLINED) {
       return false;
     }
@@ -238,7 +252,7 @@ public final class FlatJson {
     Name name = known.get(text);
     if (name == null) {
       name = new Name(text, wanted.indexOf(text), byNumber.size());
-      if (name.index < 0 && known.size() >= names.length) {
+      if (name.index < 0 && known.size() >= members.length) {
         return false;
       }
       known.put(text, name);
@@ -246,43 +260,57 @@ public final class FlatJson {
     }
     name.learnLead(json, from, json[colon + 1] == ' ' ? colon + 2 : colon + 1);
     previous.next = name;
+    hasNewNames = true;
     return true;
   }
 
-  private int value(int start) {
+  /** Describes the value as {@link #members} does, or is negative. */
+  private long value(byte[] bytes, int start) {
+    int first = bytes[start];
+    if (first == '"') {
+      return describe(Kind.TEXT, start + 1, endOfText(bytes, start + 1));
+    }
+    return first <= '9' ? describe(Kind.NUMBER, start, endOfNumber(bytes, start)) : other(start);
+  }
+
+  private long other(int start) {
     return switch (json[start]) {
-      case '"' -> {
-        int end = add(Kind.TEXT, start + 1, endOfText(start + 1));
-        yield end == DECLINED ? DECLINED : end + 1;
-      }
-      case 't' -> add(Kind.TRUE, start, endOfLiteral(start, TRUE, 4));
-      case 'f' -> add(Kind.FALSE, start, endOfLiteral(start, FALSE, 5));
-      case 'n' -> add(Kind.NULL, start, endOfLiteral(start, NULL, 4));
-      case '{' -> add(Kind.OBJECT, start, endOfObject(start));
-      default -> add(Kind.NUMBER, start, endOfNumber(start));
+      case 't' -> describe(Kind.TRUE, start, endOfLiteral(start, TRUE, 4));
+      case 'f' -> describe(Kind.FALSE, start, endOfLiteral(start, FALSE, 5));
+      case 'n' -> describe(Kind.NULL, start, endOfLiteral(start, NULL, 4));
+      case '{' -> describe(Kind.OBJECT, start, endOfObject(start));
+      default -> DECLINED;
     };
   }
 
-  @SuppressWarnings("EnumOrdinal") // Storing a byte costs the collector nothing.
-  private int add(Kind kind, int start, int end) {
-    kinds[size] = (byte) kind.ordinal();
-    starts[size] = start;
-    ends[size++] = end;
-    return end;
+  /** An end that is {@link #DECLINED} makes it negative. */
+  @SuppressWarnings("EnumOrdinal") // A text's is 0.
+  private static long describe(Kind kind, int start, int end) {
+    return (long) kind.ordinal() << KIND | (long) end << END | start;
   }
 
-  /** Looks at eight bytes at a time for a quote, a backslash, a control or what is not ASCII. */
-  private int endOfText(int start) {
-    for (int at = start; ; at += Long.BYTES) {
-      long word = word(json, at);
-      long quotes = (word ^ ('"' * ONES)) - ONES;
-      long backslashes = (word ^ ('\\' * ONES)) - ONES;
-      long stops = (quotes | backslashes | (word - ' ' * ONES) | word) & HIGH_BITS;
-      if (stops != 0) {
-        int end = at + (Long.numberOfTrailingZeros(stops) >>> 3);
-        return json[end] == '"' ? end : DECLINED;
+  private static int endOf(long member) {
+    return (char) (member >>> END);
+  }
+
+  /** It takes 16 bytes at a time, so that no branch depends on the length of a short text. */
+  private static int endOfText(byte[] bytes, int start) {
+    for (int at = start; ; at += 2 * Long.BYTES) {
+      int first = Long.numberOfTrailingZeros(stopsOfText(word(bytes, at)));
+      int second = Long.numberOfTrailingZeros(stopsOfText(word(bytes, at + Long.BYTES)));
+      int plain = (first + (second & -(first >>> 6))) >>> 3;
+      if (plain < 2 * Long.BYTES) {
+        return bytes[at + plain] == '"' ? at + plain : DECLINED;
       }
     }
+  }
+
+  /** The first mark is at a quote, a backslash, a control or what is not ASCII. */
+  private static long stopsOfText(long word) {
+    // Flipping one bit puts the quote among the controls.
+    long quotesAndControls = (word ^ (2 * ONES)) - '!' * ONES;
+    long backslashes = (word ^ ('\\' * ONES)) - ONES;
+    return (quotesAndControls | backslashes | word) & HIGH_BITS;
   }
 
   /** A brace within a text cuts that text short, so the inner splitter then declines. */
@@ -301,17 +329,20 @@ public final class FlatJson {
     return (word(json, start) & mask(length)) == literal ? start + length : DECLINED;
   }
 
-  /** Stops before an exponent or at a leading zero, and what follows then declines the message. */
-  private int endOfNumber(int start) {
+  /** Declines a leading zero. It stops before an exponent, which then declines the message. */
+  private static int endOfNumber(byte[] json, int start) {
     int digits = json[start] == '-' ? start + 1 : start;
-    int end = json[digits] == '0' ? digits + 1 : endOfDigits(digits);
+    int end = endOfDigits(json, digits);
+    if (((digits + 1 - end) & ((json[digits] ^ '0') - 1)) < 0) {
+      return DECLINED;
+    }
     if (end != DECLINED && json[end] == '.') {
-      end = endOfDigits(end + 1);
+      end = endOfDigits(json, end + 1);
     }
     return end - start > MAX_NUMBER_BYTES ? DECLINED : end;
   }
 
-  private int endOfDigits(int start) {
+  private static int endOfDigits(byte[] json, int start) {
     for (int at = start; ; at += Long.BYTES) {
       long word = word(json, at);
       long others = ((word - '0' * ONES) | (word + (0x7F - '9') * ONES) | word) & HIGH_BITS;
@@ -335,11 +366,7 @@ public final class FlatJson {
     return bytes >= Long.BYTES ? -1 : (1L << (8 * Math.max(0, bytes))) - 1;
   }
 
-  private int skipSpace(int at) {
-    return json[at] > ' ' ? at : endOfSpace(at);
-  }
-
-  private int endOfSpace(int start) {
+  private int skipSpace(int start) {
     int at = start;
     while (json[at] == ' ' || json[at] == '\n' || json[at] == '\r' || json[at] == '\t') {
       at++;

@@ -71,6 +71,9 @@ public final class JsonRows {
   /** Per cell, what takes its whole numbers, if the record's schema says what they count. */
   private final @Nullable LongConsumer[] typed;
 
+  /** Whether the names that are noted are those of the last message that {@link #flat} split. */
+  private boolean namesAreFlat;
+
   private int checkedRows;
 
   private long rowsBegun;
@@ -148,8 +151,8 @@ public final class JsonRows {
         if (!flat.split(json, from, end - from)) {
           break;
         }
-        RowCodec.checkSize(rows.size() + 1, fields);
         fillFlat();
+        RowCodec.checkSize(rows.size() + 1, fields);
         rows.add(checked(finished(), check));
         lastLine = from;
         from = end + 1;
@@ -193,8 +196,7 @@ public final class JsonRows {
     int[] indexes = names.stream().mapToInt(matcher::matchName).toArray();
     int[] declared =
         IntStream.range(0, indexes.length).filter(column -> indexes[column] >= 0).toArray();
-    namedByRow.clear();
-    undeclaredInRow.clear();
+    forgetNames();
     for (int column = 0; column < indexes.length; column++) {
       if (indexes[column] >= 0) {
         noteNamed(indexes[column]);
@@ -249,32 +251,51 @@ public final class JsonRows {
 
   private void fillFlat() {
     reader.begin();
-    namedByRow.clear();
-    undeclaredInRow.clear();
+    if (flat.hasNewNames() || !namesAreFlat) {
+      noteFlatNames();
+    }
+    byte[] json = flat.bytes();
     for (int member = 0; member < flat.size(); member++) {
-      if (flat.index(member) < 0) {
-        noteUndeclared(flat.name(member));
+      int index = flat.index(member);
+      if (index < 0) {
         if (flat.kind(member) == FlatJson.Kind.TEXT
-            && UndeclaredNames.maySayDelete(
-                flat.length(member), flat.bytes()[flat.start(member)])) {
+            && UndeclaredNames.maySayDelete(flat.length(member), json[flat.start(member)])) {
           noteText(flat.name(member), flat.text(member));
         }
         continue;
       }
-      Cell cell = cells[flat.index(member)];
-      noteNamed(flat.index(member));
-      switch (flat.kind(member)) {
-        case TEXT -> cell.utf8(flat.bytes(), flat.start(member), flat.length(member));
-        case NUMBER -> cell.numeral(flat.bytes(), flat.start(member), flat.length(member));
-        case TRUE -> cell.bool(true);
-        case FALSE -> cell.bool(false);
-        case NULL -> {}
-        case OBJECT -> throw new IllegalStateException("this splitter has no inner one");
+      FlatJson.Kind kind = flat.kind(member);
+      if (kind == FlatJson.Kind.TEXT) {
+        cells[index].utf8(json, flat.start(member), flat.length(member));
+      } else if (kind == FlatJson.Kind.NUMBER) {
+        cells[index].numeral(json, flat.start(member), flat.length(member));
+      } else if (kind != FlatJson.Kind.NULL) {
+        assert kind != FlatJson.Kind.OBJECT : "this splitter has no inner one";
+        cells[index].bool(kind == FlatJson.Kind.TRUE);
       }
     }
   }
 
+  private void noteFlatNames() {
+    forgetNames();
+    for (int member = 0; member < flat.size(); member++) {
+      if (flat.index(member) < 0) {
+        noteUndeclared(flat.name(member));
+      } else {
+        noteNamed(flat.index(member));
+      }
+    }
+    namesAreFlat = true;
+  }
+
+  private void forgetNames() {
+    namedByRow.clear();
+    undeclaredInRow.clear();
+    namesAreFlat = false;
+  }
+
   private Row readAny(byte[] json, int offset, int length) {
+    reader.begin();
     try (JsonParser parser = parser(json, offset, length)) {
       parser.nextToken();
       Row row = read(parser);
@@ -327,8 +348,7 @@ public final class JsonRows {
     reader.begin();
     defaults.run();
     rowsBegun++;
-    namedByRow.clear();
-    undeclaredInRow.clear();
+    forgetNames();
     while (true) {
       int index = nextName(parser);
       if (index >= 0) {
@@ -459,6 +479,8 @@ public final class JsonRows {
     String sign = UndeclaredNames.sayingDelete(name, text);
     if (sign != null) {
       noteInRow(sign);
+      // The next row may have the same names and another text.
+      namesAreFlat = false;
     }
   }
 

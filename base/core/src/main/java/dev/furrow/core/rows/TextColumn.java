@@ -18,6 +18,8 @@ public final class TextColumn {
   private static final int LONGEST_CODED = 64;
   private static final int SLOT_BITS = 7;
   private static final int USUAL_CODES = 16;
+  private static final int PRINT_WORDS = 3;
+  private static final long[] NO_PRINTS = {};
 
   private Texts values;
   private byte @Nullable [] codes;
@@ -25,6 +27,9 @@ public final class TextColumn {
 
   /** Open addressing, while it is coded and being built. A slot is a code plus one, or 0. */
   private byte @Nullable [] slots;
+
+  /** Meanwhile for each code: its text's first and last eight bytes, and its length. */
+  private long[] prints = NO_PRINTS;
 
   private TextColumn(Texts values, byte @Nullable [] codes, int size) {
     this.values = values;
@@ -94,30 +99,38 @@ public final class TextColumn {
   /** The text's code, which may be new; or a negative number if none is left. */
   private int codeOf(byte[] source, int offset, int length) {
     byte[] index = requireNonNull(slots);
-    // A short text's first and last eight bytes are all of it.
+    // A short text's first and last eight bytes are all of it, but for its length.
     int width = Math.min(length, Long.BYTES);
-    int last = length - width;
     long head = Words.first(source, offset, width);
-    long tail = Words.first(source, offset + last, width);
+    long tail = Words.first(source, offset + length - width, width);
     long mixed = head * 0xC2B2AE3D27D4EB4FL + tail;
     int slot = (int) (((mixed ^ (mixed >>> 32)) * 0x9E3779B97F4A7C15L) >>> -SLOT_BITS);
-    for (; index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
-      int code = index[slot] - 1;
-      byte[] known = values.bytes();
-      int at = values.offset(code);
-      if (values.length(code) == length
-          && (Words.get(known, at) & Words.mask(width)) == head
-          && (Words.get(known, at + last) & Words.mask(width)) == tail
-          && (length <= 2 * Long.BYTES
-              || Arrays.equals(known, at, at + length, source, offset, offset + length))) {
-        return code;
+    long[] known = prints;
+    for (int found; (found = index[slot]) != 0; slot = (slot + 1) & (index.length - 1)) {
+      int at = PRINT_WORDS * (found - 1);
+      if (((known[at] ^ head) | (known[at + 1] ^ tail) | (known[at + 2] ^ length)) == 0
+          && (length <= 2 * Long.BYTES || isValue(found - 1, source, offset, length))) {
+        return found - 1;
       }
     }
-    if (values.size() == MOST_CODES) {
-      return -1;
+    return values.size() == MOST_CODES ? -1 : addValue(slot, head, tail, source, offset, length);
+  }
+
+  private boolean isValue(int code, byte[] source, int offset, int length) {
+    int at = values.offset(code);
+    return Arrays.equals(values.bytes(), at, at + length, source, offset, offset + length);
+  }
+
+  private int addValue(int slot, long head, long tail, byte[] source, int offset, int length) {
+    int at = PRINT_WORDS * values.size();
+    if (at == prints.length) {
+      prints = Arrays.copyOf(prints, Math.max(2 * at, PRINT_WORDS * USUAL_CODES / 2));
     }
+    prints[at] = head;
+    prints[at + 1] = tail;
+    prints[at + 2] = length;
     values.add(source, offset, length);
-    index[slot] = (byte) values.size();
+    requireNonNull(slots)[slot] = (byte) values.size();
     return values.size() - 1;
   }
 

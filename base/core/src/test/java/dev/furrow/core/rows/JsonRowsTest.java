@@ -76,6 +76,33 @@ class JsonRowsTest {
     }
   }
 
+  @Test
+  void eachRowNamesItsOwnFieldsWhateverCameBefore() {
+    List<String> lines =
+        List.of(
+            event(""),
+            event(",\"days\":1"),
+            event(",\"days\":1,\"late\":null"),
+            event(",\"rate\":1"),
+            event(",\"other\":1"),
+            event(",\"type\":\"é\""),
+            event(",\"rate\":1,\"rate\":2"));
+    Random random = new Random(1);
+    for (int i = 0; i < 500; i++) {
+      byte[] line = lines.get(random.nextInt(lines.size())).getBytes(UTF_8);
+      assertThat(namesIn(line, json)).isEqualTo(namesIn(line, new JsonRows(new RowReader(EVENTS))));
+    }
+  }
+
+  private static String namesIn(byte[] line, JsonRows reader) {
+    try {
+      var _ = reader.readOne(line, 0, line.length);
+      return reader.named() + " and " + reader.undeclaredInRow();
+    } catch (FurrowException e) {
+      return e.getMessage();
+    }
+  }
+
   private String outcome(String body) {
     try {
       return Arrays.toString(read(body).encode());

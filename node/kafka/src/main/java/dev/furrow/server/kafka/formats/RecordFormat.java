@@ -79,10 +79,10 @@ final class RecordFormat {
 
   /** The row is valid until the next call. */
   Row read(ByteBuffer value) {
-    reader.begin();
 
     int start = value.arrayOffset() + value.position();
     if (framed != null) {
+      reader.begin();
       return framed.read(value.array(), start, value.remaining());
     }
     try {
