@@ -96,7 +96,7 @@ class JsonRowsTest {
 
   private static String namesIn(byte[] line, JsonRows reader) {
     try {
-      var _ = reader.readOne(line, 0, line.length);
+      reader.readOne(line, 0, line.length);
       return reader.named() + " and " + reader.undeclaredInRow();
     } catch (FurrowException e) {
       return e.getMessage();

@@ -19,6 +19,8 @@ public final class BlockPacker {
 
   private long[] somewhere = {};
 
+  private long[] onlyRow = {};
+
   // The block being packed.
   private long[] cells = {};
   private int first;
@@ -82,28 +84,12 @@ public final class BlockPacker {
   }
 
   private void packOnlyRow(Buffer out) {
-    long[] row = cells;
-    int nibbleBytes = PackedColumns.nibbleBytes(width);
-    int nibbles = out.claim(nibbleBytes + width * Long.BYTES);
-    byte[] bytes = out.bytes();
-    int at = nibbles + nibbleBytes;
-    int pair = 0;
-    for (int word = 0; Long.SIZE * word < width; word++) {
-      long absent = ~row[start(width + word)];
-      int from = Math.max(Columns.KIND, Long.SIZE * word);
-      int to = Math.min(width, Long.SIZE * (word + 1));
-      for (int column = from, cell = start(from); column < to; column++, cell += step) {
-        long folded = Buffer.zigzag(row[cell]);
-        int length = byteLength(folded);
-        int nibble = length | (-((int) (absent >>> column) & 1) & PackedColumns.NO_CELL);
-        pair = pair >>> 4 | nibble << 4;
-        bytes[nibbles + ((column - Columns.KIND) >>> 1)] = (byte) pair;
-        Buffer.setLong(bytes, at, folded);
-        at += length;
-      }
+    int stride = Rows.strideOf(width);
+    onlyRow = onlyRow.length < stride ? new long[stride] : onlyRow;
+    for (int column = Columns.KIND; column < stride; column++) {
+      onlyRow[column] = cells[start(column)];
     }
-    bytes[nibbles + nibbleBytes - 1] = (byte) (pair >>> (4 * (width & 1)));
-    out.truncate(at);
+    OnlyRow.pack(onlyRow, width, out);
     if (texts.size() > 0) {
       out.append(texts.bytes(), 0, texts.size());
     }
@@ -259,7 +245,7 @@ public final class BlockPacker {
     return Long.SIZE - Long.numberOfLeadingZeros(value);
   }
 
-  private static int byteLength(long value) {
+  static int byteLength(long value) {
     return (bitLength(value) + 7) >>> 3;
   }
 }

@@ -7,13 +7,42 @@ import static dev.furrow.store.block.PackedColumns.NO_CELL;
 import dev.furrow.store.bytes.Buffer;
 
 /**
- * Reads the body of a block with one row, as a stored view's mostly is. See {@link PackedColumns}.
+ * Writes and reads the body of a block with one row, as a stored view's mostly is. See {@link
+ * PackedColumns}.
  */
 final class OnlyRow {
   /** A word has so many, wherever in its first byte they start. */
   private static final int NIBBLES_AT_ONCE = 15;
 
+  private static final int NIBBLES_IN_WORD = 16;
+  private static final long EACH_NIBBLE = 0x1111_1111_1111_1111L;
+
   private OnlyRow() {}
+
+  /** Appends a row's nibbles and values. Its words of presence bits follow its cells. */
+  static void pack(long[] row, int width, Buffer out) {
+    int nibbleBytes = PackedColumns.nibbleBytes(width);
+    int nibbles = out.claim(nibbleBytes + width * Long.BYTES);
+    byte[] bytes = out.bytes();
+    int at = nibbles + nibbleBytes;
+    for (int first = KIND; first < width; first += NIBBLES_IN_WORD) {
+      int count = Math.min(NIBBLES_IN_WORD, width - first);
+      long lengths = 0;
+      for (int i = 0; i < count; i++) {
+        long folded = Buffer.zigzag(row[first + i]);
+        int length = BlockPacker.byteLength(folded);
+        lengths |= (long) length << (4 * i);
+        Buffer.setLong(bytes, at, folded);
+        at += length;
+      }
+      // The second word matters only where these columns straddle two.
+      long present =
+          row[width + (first >>> 6)] >>> first | row[width + ((first + count - 1) >>> 6)] << -first;
+      long absent = Long.expand(~present & Buffer.lowBits(count), EACH_NIBBLE) * NO_CELL;
+      out.overwrite(nibbles + ((first - KIND) >>> 1), lengths | absent, (count + 1) >>> 1);
+    }
+    out.truncate(at);
+  }
 
   /** As {@link dev.furrow.store.Block#row}, straight from the bytes. */
   static void copy(
@@ -56,7 +85,7 @@ final class OnlyRow {
 
   /** No length is over 8, so only an absent cell's nibble has both of its upper bits. */
   private static int sumOfLengths(long nibbles) {
-    long absent = ((nibbles >>> 3) & (nibbles >>> 2) & 0x1111_1111_1111_1111L) * NO_CELL;
+    long absent = ((nibbles >>> 3) & (nibbles >>> 2) & EACH_NIBBLE) * NO_CELL;
     long lengths = nibbles & ~absent;
     long pairs = (lengths & 0x0F0F_0F0F_0F0F_0F0FL) + ((lengths >>> 4) & 0x0F0F_0F0F_0F0F_0F0FL);
     return (int) ((pairs * 0x0101_0101_0101_0101L) >>> 56);

@@ -235,6 +235,14 @@ public final class RowLayout {
     }
   }
 
+  /** Unpacks the row at the start of some bytes. */
+  void unpack(byte[] bytes, long[] cells) {
+    for (int column = 0; column < places.length; column++) {
+      int place = places[column];
+      cells[column] = valueOf(column, Buffer.longAt(bytes, place >>> 3) >>> (place & 7));
+    }
+  }
+
   /** Copies a column of some {@linkplain PackedRows entries} that have this layout. */
   void copy(byte[] bytes, int[] entries, int from, int to, int column, long[] target, int offset) {
     Cell cell = cell(column);

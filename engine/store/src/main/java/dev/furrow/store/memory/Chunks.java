@@ -1,8 +1,10 @@
 package dev.furrow.store.memory;
 
 import dev.furrow.core.Times;
+import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Dictionaries;
+import dev.furrow.store.block.LoneRows;
 import dev.furrow.store.block.PackedRows;
 import dev.furrow.store.block.RowLayout;
 import dev.furrow.store.block.Rows;
@@ -254,6 +256,20 @@ final class Chunks {
     return bytes;
   }
 
+  /** Reads, only to bring them into the processor's cache, the first rows of some heads. */
+  long touchFirstRows(long[] heads, int count) {
+    RowLayout[] known = layouts;
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      int bytes = known[EntityHead.layout(heads[i])].rowBytes();
+      long row = firstRowOf(heads[i]);
+      touched +=
+          NativeMemory.word((row + bytes / 2) & -Long.BYTES)
+              + NativeMemory.word((row + bytes - 1) & -Long.BYTES);
+    }
+    return touched;
+  }
+
   /** Replaces heads with those before them. The loops are short, so their cache misses overlap. */
   void stepBack(long[] heads, int count, long[] links) {
     for (int i = 0; i < count; i++) {
@@ -265,6 +281,17 @@ final class Chunks {
     for (int i = 0; i < count; i++) {
       heads[i] = EntityHead.before(heads[i], links[i]);
     }
+  }
+
+  /** Returns false, and adds no block, unless a head has just one row, and no text. */
+  boolean offerIfLone(long head, LoneRows lone, BlockSet blocks) {
+    boolean isLone = EntityHead.rows(head) == 1 && !EntityHead.hasText(head) && chainOf(head) == 0;
+    if (isLone) {
+      RowLayout layout = layouts[EntityHead.layout(head)];
+      NativeMemory.read(firstRowOf(head), lone.roomFor(layout), 0, layout.rowBytes());
+      lone.offer(layout, blocks);
+    }
+    return isLone;
   }
 
   /** Copies only the newest row of a head. */

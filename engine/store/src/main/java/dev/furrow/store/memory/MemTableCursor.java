@@ -2,6 +2,7 @@ package dev.furrow.store.memory;
 
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.EntityWalk;
+import dev.furrow.store.block.LoneRows;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Buffer;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 
 /** Visits the entities that a memory table had when the cursor was made, and perhaps later ones. */
 final class MemTableCursor implements Part.Cursor {
+  private static final int RADIX = 1 << Byte.SIZE;
   private static final long END = 1L << Integer.SIZE;
 
   /** One that has skipped wants only a page of keys, and sorts so many at first. */
@@ -17,6 +19,7 @@ final class MemTableCursor implements Part.Cursor {
   private final MemTable table;
   private final MemEntities entities;
   private final Chunks chunks;
+  private final LoneRows lone;
 
   /** Each is the high half of a hash, and an entity. */
   private long[] entries = {};
@@ -36,6 +39,7 @@ final class MemTableCursor implements Part.Cursor {
     this.table = table;
     this.entities = entities;
     this.chunks = chunks;
+    lone = new LoneRows(table, table.loadIds()[0]);
   }
 
   private void takeStretch() {
@@ -44,15 +48,28 @@ final class MemTableCursor implements Part.Cursor {
     entries = restFrom == 0 ? entities.entries() : entities.entriesBetween(restFrom, end);
     restFrom = end;
     index = 0;
-    flipSigns(); // so that a signed sort gives the unsigned order
-    Arrays.sort(entries);
-    flipSigns();
+    sortByHighHalves();
     orderTies();
   }
 
-  private void flipSigns() {
-    for (int i = 0; i < entries.length; i++) {
-      entries[i] ^= Long.MIN_VALUE;
+  /** A radix sort, without sign. Comparing random hashes mispredicts half of the branches. */
+  private void sortByHighHalves() {
+    long[] sorted = new long[entries.length];
+    int[] starts = new int[RADIX + 1];
+    for (int shift = Integer.SIZE; shift < Long.SIZE; shift += Byte.SIZE) {
+      Arrays.fill(starts, 0);
+      for (long entry : entries) {
+        starts[((int) (entry >>> shift) & (RADIX - 1)) + 1]++;
+      }
+      for (int digit = 1; digit < RADIX; digit++) {
+        starts[digit] += starts[digit - 1];
+      }
+      for (long entry : entries) {
+        sorted[starts[(int) (entry >>> shift) & (RADIX - 1)]++] = entry;
+      }
+      long[] spare = entries;
+      entries = sorted;
+      sorted = spare;
     }
   }
 
@@ -105,6 +122,7 @@ final class MemTableCursor implements Part.Cursor {
       upcoming[i] = (int) entries[index + i];
     }
     prefetched = entities.toHeads(upcoming, count);
+    prefetched += chunks.touchFirstRows(upcoming, count);
     for (int left = count; left > 0; ) {
       chunks.stepBack(upcoming, left, links);
       int linked = 0;
@@ -129,6 +147,10 @@ final class MemTableCursor implements Part.Cursor {
 
   @Override
   public void addBlocks(BlockSet blocks) {
-    table.addBlocks((int) entries[index], blocks);
+    int entity = (int) entries[index];
+    // A tail's rows have marks.
+    if (table.isTail() || !chunks.offerIfLone(entities.head(entity), lone, blocks)) {
+      table.addBlocks(entity, blocks);
+    }
   }
 }
