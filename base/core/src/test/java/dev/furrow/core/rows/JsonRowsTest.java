@@ -85,6 +85,7 @@ class JsonRowsTest {
             event(",\"days\":1,\"late\":null"),
             event(",\"rate\":1"),
             event(",\"other\":1"),
+            event(",\"other\":\"delete\""),
             event(",\"type\":\"é\""),
             event(",\"rate\":1,\"rate\":2"));
     Random random = new Random(1);
