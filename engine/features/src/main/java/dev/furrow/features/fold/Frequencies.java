@@ -205,11 +205,7 @@ public final class Frequencies extends Partial {
   @Override
   void merge(Buffer.Cursor saved) {
     try {
-      long key = 0;
-      for (int left = saved.count(); left > 0; left--) {
-        key += saved.varint();
-        counts.add(key, saved.count());
-      }
+      counts.addSaved(saved, saved.count());
       for (int left = saved.count(); left > 0; left--) {
         counts.add(keyOf(Page.readText(saved)), saved.count());
       }

@@ -101,7 +101,12 @@ public final class Partials {
 
   /** Returns whether all of them can give their results without going over the rows again. */
   boolean settle() {
-    return inUse.isEmpty() || inUse.stream().allMatch(Partial::settle);
+    for (int i = 0; i < inUse.size(); i++) {
+      if (!inUse.get(i).settle()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** If so, one is dropped as soon as it is too large for a page. */

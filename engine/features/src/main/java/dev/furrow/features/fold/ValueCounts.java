@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.store.bytes.Buffer;
 import java.util.Arrays;
 
 /**
@@ -17,6 +18,9 @@ final class ValueCounts {
 
   private static final int MAX_DIGIT_BITS = 11;
 
+  /** Putting so many keys into the table takes about as long as one search without it. */
+  private static final int KEYS_PER_SEARCH = 3;
+
   /** A key, and how many of the bag are less than it. */
   record Ranked(long key, long less) {}
 
@@ -31,7 +35,12 @@ final class ValueCounts {
   private int[] numbers = new int[PLACES_PER_KEY * FIRST_CAPACITY];
   private int size;
 
-  /** How much of the arrays is in use, so that a small bag is quick to clear after a large one. */
+  /** So many first keys ascend, and are searched for in place, since most never are. */
+  private int sorted;
+
+  private int searchesLeft;
+
+  /** How much of the table is in use, so that a small bag is quick to clear after a large one. */
   private int capacity = FIRST_CAPACITY;
 
   private long total;
@@ -44,6 +53,7 @@ final class ValueCounts {
     Arrays.fill(counts, 0, size + 1, 0);
     waitingCount = 0;
     size = 0;
+    sorted = 0;
     total = 0;
     resize(FIRST_CAPACITY);
   }
@@ -66,6 +76,28 @@ final class ValueCounts {
   void add(long key, int count) {
     enter(key, count);
     total += count;
+  }
+
+  /** Adds so many ascending keys, each saved as its distance from the last and then its count. */
+  void addSaved(Buffer.Cursor saved, int length) {
+    long key = 0;
+    if (size > 0) {
+      for (int left = length; left > 0; left--) {
+        key += saved.varint();
+        add(key, saved.count());
+      }
+      return;
+    }
+    makeRoom(length + capacity);
+    for (int number = 1; number <= length; number++) {
+      key += saved.varint();
+      keys[number] = key;
+      counts[number] = saved.count();
+      total += counts[number];
+    }
+    size = length;
+    sorted = length;
+    searchesLeft = length / KEYS_PER_SEARCH;
   }
 
   long total() {
@@ -99,6 +131,10 @@ final class ValueCounts {
    * quick, and never too low, so it rules out most of the others.
    */
   int countCommonest() {
+    if (waitingCount <= size) {
+      var _ = countWaiting(); // A tally would rule out hardly any.
+      return greatestCount();
+    }
     int mask = Integer.highestOneBit(2 * waitingCount + FIRST_CAPACITY) - 1;
     if (tallies.length <= mask) {
       allowance.take((long) Integer.BYTES * (mask + 1 - tallies.length));
@@ -149,15 +185,30 @@ final class ValueCounts {
   }
 
   private void enter(long key, int count) {
-    int number = numbers[placeOf(key)];
+    int number = sorted == 0 ? 0 : search(key);
+    if (number == 0) {
+      number = numbers[placeOf(key)];
+    }
     if (number == 0) {
       number = enterNew(key);
     }
     counts[number] += count;
   }
 
+  /** The number of a key among the sorted ones, or 0. It may move them all to the table. */
+  private int search(long key) {
+    if (searchesLeft-- > 0) {
+      return Math.max(0, Arrays.binarySearch(keys, 1, sorted + 1, key));
+    }
+    int wanted = Math.max(FIRST_CAPACITY, 2 * Integer.highestOneBit(size));
+    makeRoom(wanted);
+    sorted = 0;
+    resize(wanted);
+    return 0;
+  }
+
   private int enterNew(long key) {
-    if (size == capacity) {
+    if (size - sorted == capacity) {
       resize(capacity * (capacity < SMALL_CAPACITY ? 16 : 2));
     }
     numbers[placeOf(key)] = ++size;
@@ -180,16 +231,20 @@ final class ValueCounts {
   }
 
   private void resize(int wanted) {
-    if (wanted >= keys.length) {
-      allowance.take((long) KEY_BYTES * (wanted + 1 - keys.length));
-      keys = Arrays.copyOf(keys, wanted + 1);
-      counts = Arrays.copyOf(counts, wanted + 1);
-      numbers = new int[PLACES_PER_KEY * wanted];
-    }
+    makeRoom(sorted + wanted);
     capacity = wanted;
     Arrays.fill(numbers, 0, PLACES_PER_KEY * capacity, 0);
-    for (int number = 1; number <= size; number++) {
+    for (int number = sorted + 1; number <= size; number++) {
       numbers[placeOf(keys[number])] = number;
+    }
+  }
+
+  private void makeRoom(int forKeys) {
+    if (forKeys >= keys.length) {
+      allowance.take((long) KEY_BYTES * (forKeys + 1 - keys.length));
+      keys = Arrays.copyOf(keys, forKeys + 1);
+      counts = Arrays.copyOf(counts, forKeys + 1);
+      numbers = Arrays.copyOf(numbers, PLACES_PER_KEY * forKeys);
     }
   }
 
