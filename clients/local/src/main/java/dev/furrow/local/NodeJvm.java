@@ -166,6 +166,8 @@ public final class NodeJvm {
       // The compiler shares its cores with requests, and deeper inlining costs more than it saves.
       options.addAll(
           List.of("-XX:FreqInlineSize=150", "-XX:InlineSmallCode=1500", "-XX:MaxInlineLevel=9"));
+      options.add("-XX:CompileCommand=quiet");
+      RareCode.leftToTheFirstCompiler().forEach(options::add);
     }
     // Vectors are off by default on one core, where their slow start made requests time out. Their
     // gain was measured only along with other changes. Give the node a second core to turn them on.
@@ -174,7 +176,6 @@ public final class NodeJvm {
       // Getting the vector kernels compiled takes a core for half a second.
       options.add("--add-modules=jdk.incubator.vector");
       // Compiled apart, the vector code stays fast while one of its callers is being recompiled.
-      options.add("-XX:CompileCommand=quiet");
       options.add("-XX:CompileCommand=dontinline,dev.furrow.features.fold.VectorKernels::*");
       options.add("-XX:CompileCommand=dontinline,dev.furrow.store.block.VectorUnpacker::*");
     }
