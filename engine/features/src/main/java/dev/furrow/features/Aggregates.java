@@ -105,7 +105,8 @@ final class Aggregates {
                 : erasedKeys.unpurged(scan.tableId(), read, purged);
         if (!unpurged.isEmpty()
             || (!foldLive(stretch, read, sight)
-                && (summary == null || !foldSummary(summary, stretch, read, sight)))) {
+                && (summary == null || !foldSummary(summary, stretch, read, sight))
+                && !foldSwept(stretch, read, sight))) {
           foldRows(stretch, read, sight, unpurged);
         }
         erasedKeys.judgeAggregates(scan.tableId(), stretch.start, stretch.end, read, sight, mode);
@@ -214,7 +215,23 @@ final class Aggregates {
     return true;
   }
 
+  /** Returns false unless the read is one of a series, whose fold it has moved. */
+  private boolean foldSwept(Stretch of, Read read, Sight sight) {
+    if (!(read.sweep() instanceof Sweep sweep)
+        || read.wasErased()
+        || values.hasTimes()
+        || of.lastRow != of.end
+        || !sweep.finish(fold, reader, of.scan, of.end, read, sight)) {
+      return false;
+    }
+    writeResults(of);
+    metARow |= fold.sliceCount() > 0;
+    fold.release();
+    return true;
+  }
+
   private void foldRows(Stretch of, Read read, Sight sight, NulledKeys unpurged) {
+    long began = read.sweep() == null ? 0 : System.nanoTime();
     int slices = findRows(of, read, sight);
     busyKeys.judge(reader, slices, of.scan.tableId(), read, sight);
     if (!unpurged.isEmpty()) {
@@ -233,6 +250,9 @@ final class Aggregates {
       writeResults(of);
     } finally {
       fold.release();
+    }
+    if (read.sweep() instanceof Sweep sweep) {
+      sweep.noteFolded(reader, slices, of.scan, of.end, read, sight, System.nanoTime() - began);
     }
     if (values.hasTimes()) {
       findTimes(of, slices);

@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import org.jspecify.annotations.Nullable;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.View;
@@ -144,10 +145,14 @@ public final class Evaluator {
       long time,
       long snapshot,
       Inputs inputs) {
-    return train(plan, catalog, store, entity, time, time, snapshot, inputs);
+    return train(plan, catalog, store, entity, time, time, snapshot, inputs, null);
   }
 
-  /** The same for features that serving read at an earlier event time than its instant. */
+  /**
+   * The same for features that serving may have read at an earlier event time than its instant.
+   *
+   * @param sweep if the row is one of a series
+   */
   public Values train(
       Plan plan,
       Catalog catalog,
@@ -156,9 +161,10 @@ public final class Evaluator {
       long eventTime,
       long time,
       long snapshot,
-      Inputs inputs) {
+      Inputs inputs,
+      @Nullable Sweep sweep) {
     try {
-      Read read = new Read(plan.at(catalog, time), catalog, store, entity, eventTime);
+      Read read = new Read(plan.at(catalog, time), catalog, store, entity, eventTime, sweep);
       return readForTraining(read, read.by(plan.at(catalog, snapshot)), time, snapshot, inputs);
     } finally {
       release(plan);

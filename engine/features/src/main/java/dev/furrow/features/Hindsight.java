@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import java.util.function.LongPredicate;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Level;
 import dev.furrow.store.Sight;
@@ -14,6 +15,14 @@ import org.jspecify.annotations.Nullable;
  * none, what it would have seen with the imports that the snapshot knows of.
  */
 final class Hindsight {
+  /** A record, so that the rows of one set have equal ones. */
+  private record Lacking(Catalog catalog, int field) implements LongPredicate {
+    @Override
+    public boolean test(long loadId) {
+      return catalog.load(loadId).lacks(field);
+    }
+  }
+
   private final Catalog catalog;
   private final long time;
   private final long snapshot;
@@ -40,7 +49,7 @@ final class Hindsight {
   /** A batch from before the field existed has no say in it, where an import has brought it. */
   static Sight simulation(Catalog catalog, long time, long snapshot, int field) {
     return catalog.cluster().follows(Level.V0_3, snapshot)
-        ? Sight.simulated(time, snapshot, catalog::loadStates, id -> catalog.load(id).lacks(field))
+        ? Sight.simulated(time, snapshot, catalog::loadStates, new Lacking(catalog, field))
         : Sight.simulatedBeforeUpgrade(time, snapshot, catalog::loadStates);
   }
 

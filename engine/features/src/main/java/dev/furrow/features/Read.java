@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import org.jspecify.annotations.Nullable;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
@@ -9,21 +10,26 @@ import dev.furrow.store.ShardStore;
  * One entity's features at an event time.
  *
  * @param erasedAt its last erasure, or {@link Times#BEGINNING}
+ * @param sweep the series of training rows that it is one of
  */
 public record Read(
-    Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time, long erasedAt) {
+    Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time, long erasedAt, @Nullable Sweep sweep) {
   Read(Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time) {
+    this(plan, catalog, store, entity, time, null);
+  }
+
+  Read(Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time, @Nullable Sweep sweep) {
     this(
         plan,
         catalog,
         store,
         entity,
         time,
-        catalog.erasures().of(plan.ownKey).erasedAt(entity, Times.NEVER));
+        catalog.erasures().of(plan.ownKey).erasedAt(entity, Times.NEVER), sweep);
   }
 
   Read by(Plan edition) {
-    return new Read(edition, catalog, store, entity, time, erasedAt);
+    return new Read(edition, catalog, store, entity, time, erasedAt, sweep);
   }
 
   /** Summaries and live folds may then hold rows that no longer count. */

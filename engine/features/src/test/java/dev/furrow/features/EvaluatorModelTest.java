@@ -1,5 +1,7 @@
 package dev.furrow.features;
 
+import java.util.function.Function;
+import java.time.Duration;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -244,6 +246,86 @@ class EvaluatorModelTest {
         }
       }
       assertThat(keys.scans()).isGreaterThan(100);
+    }
+  }
+
+  /** Labels run from before the source existed, when only imports count, to the present. */
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void everySweptTrainingRowEqualsOneThatIsFoldedAnew(int seed, @TempDir Path folder) {
+    random = new Random(6000 + seed);
+    lending = seed % 2 == 0 ? new RandomLending(random) : new RandomLending(random).mostlyNarrow();
+    try (Shard opened = new Shard(folder)) {
+      shard = opened;
+      shard.define(RandomLending.SOURCE);
+      addView();
+      long created = shard.now();
+      long first = created - 2 * Times.DAY;
+      importHistory(new TimeRange(Times.parse("2026-01-01T00:00:00Z"), created));
+      write(fresh(300, first));
+      List<Long> labels = new ArrayList<>();
+      for (int step = 0; step < 24; step++) {
+        long from = shard.now();
+        shard.advanceTo(from + random.nextLong(1, step % 3 == 0 ? 5 * Times.HOUR : Times.MINUTE));
+        write(lively(from));
+        labels.addAll(List.of(shard.now() - 1, shard.now(), shard.now()));
+        disturb();
+        if (step % 8 == 7) {
+          importHistory(new TimeRange(random.nextLong(first, created), from));
+        }
+      }
+      addView();
+      shard.advanceTo(shard.now() + 1);
+      random.longs(120, first, shard.now()).forEach(one -> labels.add(one));
+      labels.sort(null);
+      long before = Sweep.moves();
+      checkSweep(labels, 0);
+      checkSweep(labels, random.nextLong(Times.DAY));
+      assertThat(Sweep.moves() - before).isGreaterThan(labels.size());
+    }
+  }
+
+  /** Most of the visible events, some changed, and new ones. Some state when they came. */
+  private void importHistory(TimeRange range) {
+    List<Event> events = fresh(700, Math.max(range.from(), range.to() - 5 * Times.DAY));
+    for (Event old : visible(0, shard.now())) {
+      for (int versions = random.nextInt(3); versions > 0; versions--) {
+        events.add(new Event(0, old.time(), old.id(), 0, lending.fields()));
+      }
+    }
+    events.removeIf(event -> !range.contains(event.time()));
+    boolean areLate = random.nextBoolean();
+    List<Event> timed = new ArrayList<>();
+    for (Event event : events) {
+      Map<String, Object> fields = new HashMap<>(event.fields());
+      if (areLate && random.nextBoolean()) {
+        fields.put("available_at", Times.format(event.time() + random.nextLong(Times.DAY)));
+      }
+      timed.add(new Event(event.entity(), event.time(), event.id(), 0, fields));
+    }
+    Duration delay = Duration.ofMinutes(random.nextInt(2) * 7L);
+    long published = shard.load("events", LoadState.Kind.IMPORT, range, delay, json(timed));
+    writes.add(new Write(published, true, range, events));
+  }
+
+  private void checkSweep(List<Long> labels, long ago) {
+    Plan plan = Plan.compile(shard.catalog(), refs);
+    Sweep sweep = new Sweep(new Sweep.Costs(0, 0, 0, new LiveFold.Sizes(8, 64, 1 << 26)));
+    for (long label : labels) {
+      Function<Sweep, List<String>> row =
+          series ->
+              Shard.shown(
+                  shard.evaluator.train(
+                      plan,
+                      shard.catalog(),
+                      shard.store,
+                      EntityKey.of(0),
+                      label - ago,
+                      label,
+                      shard.now(),
+                      Inputs.NONE,
+                      series));
+      assertThat(row.apply(sweep)).as(Times.format(label)).isEqualTo(row.apply(null));
     }
   }
 

@@ -185,7 +185,10 @@ final class Shard implements AutoCloseable {
   long seal(String target, LoadState.Kind kind, TimeRange range, Duration delay, String json) {
     Command begin = new Command.BeginLoad(target, kind, range, delay, List.of(), null);
     long id = submit(begin).as(Result.LoadChanged.class).id();
-    write(target, id, rows(target, json));
+    TableSchema schema = catalog.table(target).schema();
+    RowReader reader =
+        kind == LoadState.Kind.IMPORT ? RowReader.forImport(schema) : new RowReader(schema);
+    write(target, id, new JsonRows(reader).readAll(json.getBytes(StandardCharsets.UTF_8)));
     submit(new Command.SealLoad(id));
     return id;
   }

@@ -99,7 +99,7 @@ abstract class Twins {
         shard.now(),
         (plan, key, at, inputs) ->
             shard.evaluator.train(
-                plan, shard.catalog(), shard.store, key, at, label, shard.now(), inputs));
+                plan, shard.catalog(), shard.store, key, at, label, shard.now(), inputs, null));
   }
 
   private static String read(

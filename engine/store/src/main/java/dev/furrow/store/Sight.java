@@ -50,6 +50,25 @@ public record Sight(
     return new Sight(acceptedBy, snapshot, loads, true, NO_BATCH, true, ExpiredRows.NONE);
   }
 
+  /** The same rules at another acceptance time, which is not after a simulation's snapshot. */
+  public Sight movedTo(long instant) {
+    long snapshot = simulates() ? importsBy : instant;
+    return new Sight(instant, snapshot, loads, seesEchoes, givesWay, beforeUpgrade, expired);
+  }
+
+  /** Whether it sees what another would, once {@link #movedTo} its acceptance time. */
+  public boolean followsRulesOf(Sight other) {
+    return simulates() == other.simulates()
+        && (!simulates() || importsBy == other.importsBy)
+        && givesWay.equals(other.givesWay)
+        && beforeUpgrade == other.beforeUpgrade
+        && expired.equals(other.expired);
+  }
+
+  private boolean simulates() {
+    return importsBy > acceptedBy;
+  }
+
   /** For a read that wants the same values, but no acceptance times. */
   public Sight withoutEchoes() {
     return new Sight(acceptedBy, importsBy, loads, false, givesWay, beforeUpgrade, expired);

@@ -1,5 +1,8 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.store.block.RowCopy;
+import java.util.ArrayList;
+import java.util.List;
 import dev.furrow.core.Times;
 import dev.furrow.store.read.EntityEvents;
 import dev.furrow.store.read.EntityEvents.Change;
@@ -13,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The latest changes to a busy key's events, so that each is worked out once for all its {@link
  * LiveFold}s. Threads may race to work one out, but none waits while another does.
  */
-public final class ChangeLog {
+public final class ChangeLog implements LiveFold.Changes {
+  private static final int JOINED_ROWS = 4096;
   private static final long MAX_AGE = 5 * Times.SECOND;
 
   private final long maxBytes;
@@ -32,8 +36,35 @@ public final class ChangeLog {
     return bytes;
   }
 
-  /** The first change on the way from one instant to another, or null if it is too large. */
-  @Nullable Change next(long from, long to, EntityEvents events, Effort effort) {
+  @Override
+  public @Nullable Change next(long from, long to, EntityEvents events, Effort effort) {
+    return to > from ? joined(from, to, events, effort) : first(from, to, events, effort);
+  }
+
+  /**
+   * The next changes as one, since a take costs as much as some hundred rows. All losses then come
+   * first, so it stops before a change that may lose a row which an earlier one gained.
+   */
+  private @Nullable Change joined(long from, long to, EntityEvents events, Effort effort) {
+    List<RowCopy> lost = new ArrayList<>();
+    List<RowCopy> gained = new ArrayList<>();
+    long by = from;
+    while (by != to && LiveFold.rowsIn(lost) + LiveFold.rowsIn(gained) < JOINED_ROWS) {
+      Change change = first(by, to, events, effort);
+      if (change == null) {
+        return null;
+      }
+      if (by != from && change.lost().stream().anyMatch(rows -> rows.maxAcceptedAt() > from)) {
+        break;
+      }
+      lost.addAll(change.lost());
+      gained.addAll(change.gained());
+      by = change.by();
+    }
+    return new Change(from, by, lost, gained);
+  }
+
+  private @Nullable Change first(long from, long to, EntityEvents events, Effort effort) {
     long stop;
     synchronized (this) {
       Map.Entry<Long, Change> near =

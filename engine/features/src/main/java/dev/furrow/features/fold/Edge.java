@@ -21,6 +21,8 @@ final class Edge {
   /** A move that has yet to be {@linkplain #make made}, and the rows that it passes. */
   record Move(long to, long clearTo, List<RowCopy> passed) {}
 
+  static final long MOST_LOOK_AHEAD = Times.MINUTE;
+
   private long at;
 
   /** No visible row lies in {@code [at, clearTo)}. */
@@ -58,7 +60,7 @@ final class Edge {
 
   void make(Move move) {
     if (move.clearTo > clearTo) {
-      lookAhead = Math.clamp(8 * (move.clearTo - move.to), Times.MILLISECOND, Times.MINUTE);
+      lookAhead = Math.clamp(8 * (move.clearTo - move.to), Times.MILLISECOND, MOST_LOOK_AHEAD);
     }
     at = move.to;
     clearTo = move.clearTo;

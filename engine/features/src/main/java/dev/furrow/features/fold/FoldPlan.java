@@ -190,6 +190,10 @@ public final class FoldPlan {
     return circuit;
   }
 
+  public int windowCount() {
+    return windows().length;
+  }
+
   Window[] windows() {
     return windows;
   }

@@ -49,7 +49,11 @@ public final class LiveFold {
    */
   public record Sizes(int stretchRows, int buildRows, long maxBytes) {}
 
-  private static final int JOINED_ROWS = 4096;
+  /** Where a fold learns what acceptance time does to its rows. */
+  public interface Changes {
+    /** The first change on the way from one instant to another, or null if it is too large. */
+    @Nullable Change next(long from, long to, EntityEvents events, Effort effort);
+  }
 
   private final FoldPlan plan;
   private final Sizes sizes;
@@ -87,7 +91,7 @@ public final class LiveFold {
   }
 
   /** If the result is {@link Result#FINISHED}, the fold is as if it had had all the rows. */
-  public Result finish(Fold fold, EntityEvents events, ChangeLog log, long time, long acceptedBy) {
+  Result finish(Fold fold, EntityEvents events, Changes log, long time, long acceptedBy) {
     try {
       return isTorn ? Result.SPOILT : new Visit(fold, events).finish(log, time, acceptedBy);
     } catch (FoldAllowance.Exceeded _) {
@@ -108,7 +112,7 @@ public final class LiveFold {
     return Math.max(builtFrom, starts[window].at());
   }
 
-  private static int rowsIn(List<? extends Slice> slices) {
+  static int rowsIn(List<? extends Slice> slices) {
     int rows = 0;
     for (Slice slice : slices) {
       rows += slice.to() - slice.from();
@@ -128,7 +132,7 @@ public final class LiveFold {
       effort = fold.partials().effort();
     }
 
-    Result finish(ChangeLog log, long time, long acceptedBy) {
+    Result finish(Changes log, long time, long acceptedBy) {
       boolean isSound =
           move(end, time + 1, LiveFold.this::startOf, GAINED) && accept(log, acceptedBy);
       for (int i = 0; i < starts.length && isSound; i++) {
@@ -170,13 +174,14 @@ public final class LiveFold {
       return true;
     }
 
-    private boolean accept(ChangeLog log, long target) {
+    private boolean accept(Changes log, long target) {
       while (asOf != target) {
         boolean isForward = target > asOf;
-        Change change = isForward ? joined(log, target) : next(log, asOf, target);
+        Change change = log.next(asOf, target, events, effort);
         if (change == null) {
           return false;
         }
+        effort.add(rowsIn(change.lost()) + rowsIn(change.gained()), plan);
         List<RowCopy> gained = isForward ? change.gained() : change.lost();
         take(beforeEnd(isForward ? change.lost() : change.gained()), LiveFold.this::startOf, LOST);
         take(beforeEnd(gained), LiveFold.this::startOf, GAINED);
@@ -190,37 +195,6 @@ public final class LiveFold {
         asOf = isForward ? change.by() : change.after();
       }
       return true;
-    }
-
-    /**
-     * The next changes as one, since a take costs as much as some hundred rows. All losses then
-     * come first, so it stops before a change that may lose a row which an earlier one gained.
-     */
-    private @Nullable Change joined(ChangeLog log, long target) {
-      List<RowCopy> lost = new ArrayList<>();
-      List<RowCopy> gained = new ArrayList<>();
-      long by = asOf;
-      while (by != target && rowsIn(lost) + rowsIn(gained) < JOINED_ROWS) {
-        Change change = next(log, by, target);
-        if (change == null) {
-          return null;
-        }
-        if (by != asOf && change.lost().stream().anyMatch(rows -> rows.maxAcceptedAt() > asOf)) {
-          break;
-        }
-        lost.addAll(change.lost());
-        gained.addAll(change.gained());
-        by = change.by();
-      }
-      return new Change(asOf, by, lost, gained);
-    }
-
-    private @Nullable Change next(ChangeLog log, long from, long target) {
-      Change change = log.next(from, target, events, effort);
-      if (change != null) {
-        effort.add(rowsIn(change.lost()) + rowsIn(change.gained()), plan);
-      }
-      return change;
     }
 
     private List<RowCopy> beforeEnd(List<RowCopy> all) {

@@ -317,7 +317,7 @@ public final class Reader implements StoreReader {
   public EntityEvents follow(ShardStore store, int tableId, EntityKey entity, Sight sight) {
     StoreTable table = ((FolderStore) store).tableAt(tableId, sight);
     long rewrittenAt = keepsNulledKeys(store) ? store.purgeMark().ended() : Times.BEGINNING;
-    return new EntityEvents(events, judging(changes), table, entity, sight.loads(), rewrittenAt);
+    return new EntityEvents(events, judging(changes), table, entity, sight, rewrittenAt);
   }
 
   @Override

@@ -1,7 +1,10 @@
 package dev.furrow.store.read;
 
+import java.util.stream.LongStream;
+import dev.furrow.store.block.RowCopier;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.EntityKey;
-import dev.furrow.store.Loads;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
 import dev.furrow.store.TimeSet;
@@ -12,7 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One entity's events as serving sees them, for a reader that follows them through time. */
+/** One entity's events by the rules of a sight, for a reader that follows them through time. */
 public final class EntityEvents {
   /**
    * A table, in one store, from one publication or revert of a load until the next, or until a
@@ -34,7 +37,7 @@ public final class EntityEvents {
   private final ChangeFinder changes;
   private final StoreTable table;
   private final EntityKey entity;
-  private final Loads loads;
+  private final Sight rules;
   private final long rewrittenAt;
 
   /**
@@ -45,19 +48,19 @@ public final class EntityEvents {
       ChangeFinder changes,
       StoreTable table,
       EntityKey entity,
-      Loads loads,
+      Sight rules,
       long rewrittenAt) {
     this.rewrittenAt = rewrittenAt;
     this.events = events;
     this.changes = changes;
     this.table = table;
     this.entity = entity;
-    this.loads = loads;
+    this.rules = rules;
   }
 
   /** The latest that the reader knows of. */
   public Era era() {
-    return new Era(table.uid(), Math.max(table.loads(loads).lastChange(), rewrittenAt));
+    return new Era(table.uid(), Math.max(table.loads(rules.loads()).lastChange(), rewrittenAt));
   }
 
   /**
@@ -66,7 +69,15 @@ public final class EntityEvents {
   public List<Slice> between(long from, long to, long asOf, boolean seesEchoes) {
     TimeSet times = new TimeSet();
     times.add(from, to);
-    Sight sight = seesEchoes ? Sight.at(asOf, loads) : Sight.at(asOf, loads).withoutEchoes();
+    return at(times, seesEchoes ? rules.movedTo(asOf) : rules.movedTo(asOf).withoutEchoes());
+  }
+
+  private List<Slice> at(TimeSet times, Sight sight) {
+    if (times.isEmpty()) {
+      return List.of();
+    }
+    long from = times.firstInside(Times.BEGINNING);
+    long to = times.end();
     int winners = events.findWinners(table, entity, from, to, sight, EventFinder.NEVER, times);
     return IntStream.range(0, events.keepVisible(winners))
         .mapToObj(events::slice)
@@ -75,12 +86,56 @@ public final class EntityEvents {
   }
 
   /**
-   * Both instants must lie in the {@link #era}.
+   * As serving sees it. Both instants must lie in the {@link #era}.
    *
    * @param onLongWork runs, and may throw, before many rows are copied
    * @return null if the new rows take more than {@code maxBytes}
    */
   public @Nullable Change change(long after, long by, long maxBytes, Runnable onLongWork) {
-    return changes.find(table, entity, after, Sight.at(by, loads), maxBytes, onLongWork);
+    return changes.find(table, entity, after, rules.movedTo(by), maxBytes, onLongWork);
+  }
+
+  /** The first instant after one at which a load comes or goes, or {@link Times#NEVER}. */
+  public long nextChangeOfLoads(long after) {
+    return table.loads(rules.loads()).all().stream()
+        .flatMapToLong(
+            load -> LongStream.of(load.publishedAt(), load.revertedAt(), load.unseenFrom()))
+        .filter(instant -> instant > after)
+        .min()
+        .orElse(Times.NEVER);
+  }
+
+  /** Null if there are more than {@code most}. */
+  public @Nullable ChangedTimes changedTimes(TimeRange within, Sight after, long by, int most) {
+    return ChangedTimes.find(table, entity, within, after, by, most);
+  }
+
+  /**
+   * A change of the past, between instants at which the same loads stand. Of the event times that
+   * changed, it loses all that was visible, and gains all that then is.
+   *
+   * @return null if either takes more than {@code maxBytes}
+   */
+  public @Nullable Change change(ChangedTimes changed, long after, long by, long maxBytes) {
+    TimeSet times = changed.between(after, by);
+    return copy(times, after, maxBytes) instanceof List<RowCopy> lost
+            && copy(times, by, maxBytes) instanceof List<RowCopy> gained
+        ? new Change(after, by, lost, gained)
+        : null;
+  }
+
+  private @Nullable List<RowCopy> copy(TimeSet times, long asOf, long maxBytes) {
+    List<Slice> slices = at(times, rules.movedTo(asOf).withoutEchoes());
+    if (slices.isEmpty()) {
+      return List.of();
+    }
+    RowCopier rows = new RowCopier();
+    for (Slice slice : slices) {
+      rows.addVisible(slice, slice.to());
+      if (rows.bytes() > maxBytes) {
+        return null;
+      }
+    }
+    return rows.finish();
   }
 }

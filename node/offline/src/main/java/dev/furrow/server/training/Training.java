@@ -1,5 +1,6 @@
 package dev.furrow.server.training;
 
+import dev.furrow.features.Sweep;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.furrow.catalog.Catalog;
@@ -217,6 +218,7 @@ public final class Training {
     private final Bytes.Reader gathered;
     private final Compiled features;
     private final TrainingRows.Writer rows;
+    private final Sweep sweep = new Sweep();
     private int expected;
 
     Part(ShardStore store, Bytes.Reader request) {
@@ -274,7 +276,7 @@ public final class Training {
       Values values =
           recipe.hindsight()
               ? evaluator.read(features.plan(), catalog, store, entity, time, snapshot, inputs)
-              : evaluator.train(features.plan(), catalog, store, entity, time, snapshot, inputs);
+              : evaluator.train(features.plan(), catalog, store, entity, time, time, snapshot, inputs, sweep);
       int unavailable = values.firstNotAvailable();
       if (unavailable >= 0) {
         FeatureRef ref = recipe.refs().get(unavailable);

@@ -1,5 +1,7 @@
 package dev.furrow.server.serving;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.stream.IntStream;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.models.Staleness;
@@ -441,7 +443,12 @@ public final class Gatherer {
       Ticket ticket) {
     record Share(List<Integer> rows, List<Lookup> lookups) {}
     Map<Integer, Share> byShard = new HashMap<>();
-    for (int row = 0; row < asks.size(); row++) {
+    long[] hashes =
+        Arrays.stream(column.keys()).mapToLong(key -> key == null ? 0 : key.hash()).toArray();
+    int[] rows = IntStream.range(0, asks.size()).toArray();
+    // So that a shard reads each key once, forwards in time.
+    LongArrays.radixSortIndirect(rows, hashes, times.toLongArray(), /* stable= */ false);
+    for (int row : rows) {
       if (column.keys()[row] instanceof EntityKey key) {
         Share share =
             byShard.computeIfAbsent(

@@ -1,5 +1,6 @@
 package dev.furrow.server.serving;
 
+import dev.furrow.features.Sweep;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Staleness;
@@ -252,7 +253,7 @@ final class PartReader {
         evaluator ->
             evaluator.prefetch(
                 part.plan(), catalog, store, lookup.key(), lookup.eventTime(), lookup.asOf()),
-        evaluator -> evaluate(evaluator, catalog, part, store, order, lookup, lag),
+        evaluator -> evaluate(evaluator, catalog, part, store, order, lookup, lag, null),
         order.kind() == Kind.SCORE ? () -> List.of(digest, lookup.key()) : null);
   }
 
@@ -269,7 +270,7 @@ final class PartReader {
     FedPlan compiled = compile(timeline.catalog(), part.spec(), DraftViews.NONE);
     Order order = new Order(Kind.LIVE, lookup.asOf());
     return new Answer(
-        evaluate(evaluators.ofWorker(), timeline.catalog(), compiled, store, order, lookup, null)
+        evaluate(evaluators.ofWorker(), timeline.catalog(), compiled, store, order, lookup, null, null)
             .values(),
         compiled.feeds().lag(timeline.catalog(), store, null, lookup.asOf()),
         0);
@@ -319,6 +320,7 @@ final class PartReader {
     private final String specOrDigest;
     private final Order order;
     private Catalog catalog = timeline.catalog();
+    private @Nullable Sweep sweep;
     private long valueBytes;
 
     Call(ShardStore store, byte[] body) {
@@ -350,9 +352,10 @@ final class PartReader {
     }
 
     void answerNext(FedPlan compiled, Evaluator evaluator) {
+      sweep = sweep == null ? new Sweep() : sweep;
       Answer answer;
       try {
-        answer = evaluate(evaluator, catalog, compiled, store, order, nextLookup(), null);
+        answer = evaluate(evaluator, catalog, compiled, store, order, nextLookup(), null, sweep);
       } catch (FurrowException e) {
         e.rethrowUnless(ErrorCode.GONE);
         answer = Answer.GONE;
@@ -381,7 +384,8 @@ final class PartReader {
       ShardStore store,
       Order order,
       Lookup lookup,
-      Feeds.@Nullable Lag knownLag) {
+      Feeds.@Nullable Lag knownLag,
+@Nullable Sweep sweep) {
     long began = System.nanoTime();
     EntityKey key = lookup.key();
     long asOf = lookup.asOf();
@@ -395,7 +399,7 @@ final class PartReader {
                 lookup.eventTime(),
                 asOf,
                 order.instant(),
-                Inputs.NONE)
+                Inputs.NONE, sweep)
             : evaluator.read(
                 part.plan(), catalog, store, key, lookup.eventTime(), asOf, Inputs.NONE);
     Feeds.Lag lag =
