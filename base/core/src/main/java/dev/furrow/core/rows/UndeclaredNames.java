@@ -46,6 +46,11 @@ public final class UndeclaredNames {
 
   private static final String SAYS_DELETE = " (with a value such as delete)";
 
+  /** The two columns that an export with versions adds. */
+  private static final Pattern VERSIONS_START = Pattern.compile("_*accepted_at");
+
+  private static final Pattern VERSIONS_END = Pattern.compile("_*replaced_at");
+
   private static final int MOST_REMEMBERED = 4_096;
   private static final int MOST_REMEMBERED_CHARS = 1 << 20;
   private static final int LONGEST_COMPARED = 256;
@@ -54,7 +59,7 @@ public final class UndeclaredNames {
   /**
    * @param rivals the fields whose value the name may hold, if a row leaves them out
    */
-  private record Doubt(boolean mayDelete, BitSet rivals) {}
+  private record Doubt(boolean mayDelete, boolean mayEndVersion, BitSet rivals) {}
 
   private final TableSchema schema;
   private final boolean areChecked;
@@ -114,6 +119,11 @@ public final class UndeclaredNames {
                     schema.name(),
                     ignoring(List.of(bare(name)))));
       }
+      if (doubt.mayEndVersion() && names.stream().anyMatch(VERSIONS_START.asMatchPredicate())) {
+        throw FurrowException.badInput(
+            "'%.200s' shows that these rows were exported with their versions, so replaced and retracted ones would come back. Export without versions. If they are no such export, %s"
+                .formatted(name, ignoring(List.of(name))));
+      }
       if (doubt.rivals().intersects(leftOut)) {
         throw mayBeRenamed(name, names, leftOut);
       }
@@ -153,14 +163,16 @@ public final class UndeclaredNames {
 
   private Doubt judge(String name) {
     if (ignored.contains(bare(name))) {
-      return new Doubt(false, NONE);
+      return new Doubt(false, false, NONE);
     }
     if (name.endsWith(SAYS_DELETE)) {
-      return new Doubt(areChecked, NONE);
+      return new Doubt(areChecked, false, NONE);
     }
     boolean isVouchedFor = !areChecked || ignored.contains(TableSchema.EVERY_FIELD);
     return new Doubt(
-        areChecked && mayMarkDeletion(name), isVouchedFor ? fieldsSpeltLike(name) : everyField);
+        areChecked && mayMarkDeletion(name),
+        areChecked && VERSIONS_END.matcher(name).matches(),
+        isVouchedFor ? fieldsSpeltLike(name) : everyField);
   }
 
   private BitSet fieldsSpeltLike(String name) {

@@ -62,6 +62,16 @@ class UndeclaredNamesTest {
   }
 
   @Test
+  void anExportWithVersionsIsRefused() {
+    String both = "'amount': 5, '_accepted_at': 1, 'replaced_at': null";
+
+    assertThatThrownBy(() -> read(both, "*")).hasMessageContaining("with their versions");
+    assertThat(read(both, "replaced_at")).isOne();
+    assertThat(read("'amount': 5, 'accepted_at': 1")).isOne();
+    assertThat(read("'amount': 5, 'replaced_at': 1")).isOne();
+  }
+
+  @Test
   void anOperationIsFoundAtAnyDepthAndBehindAnyNumberOfNames() {
     String many =
         IntStream.range(0, 3_000).mapToObj("'n%d': 1, "::formatted).collect(Collectors.joining());
