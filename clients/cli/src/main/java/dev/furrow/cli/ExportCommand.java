@@ -38,8 +38,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class ExportCommand extends Subcommand implements Runnable {
   private static final int MOST_AT_ONCE = 8;
 
-  /** A page has about a megabyte. */
-  private static final int PAGES_PER_FILE = 512;
+  /** A page has about four megabytes. */
+  private static final int PAGES_PER_FILE = 256;
 
   @Parameters(
       paramLabel = "TARGET",

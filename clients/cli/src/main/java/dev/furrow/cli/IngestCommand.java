@@ -11,6 +11,7 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.files.InputFile;
 import dev.furrow.files.Place;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,17 +45,17 @@ final class IngestCommand extends Subcommand implements Runnable {
     List<InputFile> files = session().filesIn(paths);
     TableCommand.Columns table = TableCommand.columns(client(), target);
     TableSchema schema = options.applyTo(table.schema(), client());
-    RowReader reader = new RowReader(schema);
-    Consumer<Row> check =
-        table
-            .timeCheck(client())
-            .andThen(
-                _ -> {
-                  if (reader.isUpdate() && Boolean.FALSE.equals(table.fixedEntity())) {
-                    throw FurrowException.badInput(RowReader.MAY_MOVE);
-                  }
-                });
-    RowInput input = new RowInput(files, reader, table.omissible(), options, check, output());
+    Consumer<Row> timeCheck = table.timeCheck(client());
+    BiConsumer<Row, RowReader> check =
+        (row, reader) -> {
+          timeCheck.accept(row);
+          if (reader.isUpdate() && Boolean.FALSE.equals(table.fixedEntity())) {
+            throw FurrowException.badInput(RowReader.MAY_MOVE);
+          }
+        };
+    RowInput input =
+        new RowInput(
+            files, () -> new RowReader(schema), table.omissible(), options, check, output());
     long rows = input.check();
     input.noteColumns();
     if (dryRun) {

@@ -3,6 +3,7 @@ package dev.furrow.cli;
 import dev.furrow.client.Body;
 import dev.furrow.client.Receipt;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
 import dev.furrow.core.rows.Omissible;
 import dev.furrow.core.rows.RollCall;
 import dev.furrow.core.rows.Row;
@@ -10,13 +11,17 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.files.InputFile;
 import dev.furrow.files.RowFile;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
 /** The files that a command was given, read as rows of one table. */
@@ -25,11 +30,18 @@ final class RowInput {
       "Parquet, CSV or JSON Lines files, or folders of them, also at s3://.";
 
   private static final int ROWS_PER_REDRAW = 1 << 14;
+  private static final int ROWS_BEFORE_PARTS = 1 << 12;
+
+  /** Each holds some tens of megabytes. */
+  private static final int PARTS_AT_ONCE = Math.min(6, Runtime.getRuntime().availableProcessors());
+
+  private record Batch(RowBatch rows, int lane) {}
 
   private final List<InputFile> files;
+  private final Supplier<RowReader> readers;
   private final RowReader reader;
   private final RowOptions options;
-  private final Consumer<Row> check;
+  private final BiConsumer<Row, RowReader> check;
   private final Output output;
   private final Set<String> ignoredColumns = new LinkedHashSet<>();
   private final BitSet nullColumns;
@@ -37,17 +49,19 @@ final class RowInput {
   private final RollCall call;
 
   /**
-   * @param check refuses what the cluster would, while the row's line is still known
+   * @param check refuses what the cluster would, while the row's line is still known. Several
+   *     threads call it.
    */
   RowInput(
       List<InputFile> files,
-      RowReader reader,
+      Supplier<RowReader> readers,
       Omissible omissible,
       RowOptions options,
-      Consumer<Row> check,
+      BiConsumer<Row, RowReader> check,
       Output output) {
     this.files = files;
-    this.reader = reader;
+    this.readers = readers;
+    reader = readers.get();
     this.options = options;
     this.check = check;
     this.output = output;
@@ -67,13 +81,13 @@ final class RowInput {
 
   /** Reads every row and sends none. */
   long check() {
-    return read("Checking", _ -> {});
+    return read("Checking", (_, _) -> {});
   }
 
   /** Reads every row and sends it; returns once all are durable. */
   Receipt send(Function<Body, CompletableFuture<Receipt>> write) {
-    Upload upload = new Upload(reader.schema(), this::encoding, write);
-    read("Sending", upload::add);
+    Upload upload = new Upload(this::encoding, write);
+    read("Sending", upload::send);
     return upload.finish();
   }
 
@@ -102,18 +116,29 @@ final class RowInput {
     return () -> Body.rows(batch, absent, sparse);
   }
 
-  private long read(String activity, Consumer<Row> action) {
+  /**
+   * @param receiver gets each lane's batches in order, on this thread
+   */
+  private long read(String activity, ObjIntConsumer<RowBatch> receiver) {
+    LaneBatches lanes = new LaneBatches(reader.schema(), receiver);
     long count = 0;
     long bytesBefore = 0;
     try (Progress bar =
         output.progress(activity, files.stream().mapToLong(InputFile::size).sum())) {
       for (InputFile file : files) {
         try (RowFile rows = RowFile.open(file, reader, options.csv())) {
+          long before = bytesBefore;
+          Runnable redraw = () -> bar.update(before + rows.bytesRead());
+          long called = 0;
           for (Row row; (row = rows.next()) != null; ) {
             check(row, rows);
-            action.accept(row);
+            lanes.add(row);
             if (++count % ROWS_PER_REDRAW == 0) {
-              bar.update(bytesBefore + rows.bytesRead());
+              redraw.run();
+            }
+            // By now its columns have passed the roll call, and it is too large to share batches.
+            if (!reader.isDeletion() && ++called == ROWS_BEFORE_PARTS) {
+              count += readInParts(rows, lanes, receiver, redraw);
             }
           }
           ignoredColumns.addAll(rows.ignoredColumns());
@@ -122,12 +147,56 @@ final class RowInput {
         bar.update(bytesBefore);
       }
     }
+    lanes.flush();
     return count;
+  }
+
+  /** Reads the rest of a file on several threads, if it can be divided. Returns the rows. */
+  private long readInParts(
+      RowFile rows, LaneBatches earlier, ObjIntConsumer<RowBatch> receiver, Runnable redraw) {
+    Deque<CompletableFuture<List<Batch>>> begun = new ArrayDeque<>();
+    long count = 0;
+    while (true) {
+      while (begun.size() < PARTS_AT_ONCE
+          && rows.takePart() instanceof Function<RowReader, RowFile> part) {
+        begun.add(
+            CompletableFuture.supplyAsync(
+                () -> readPart(part), task -> Thread.ofPlatform().daemon().start(task)));
+      }
+      if (begun.isEmpty()) {
+        return count;
+      }
+      earlier.flush();
+      for (Batch batch : Futures.await(begun.remove())) {
+        receiver.accept(batch.rows(), batch.lane());
+        count += batch.rows().size();
+      }
+      redraw.run();
+    }
+  }
+
+  private List<Batch> readPart(Function<RowReader, RowFile> part) {
+    List<Batch> batches = new ArrayList<>();
+    RowReader own = readers.get();
+    LaneBatches lanes =
+        new LaneBatches(own.schema(), (batch, lane) -> batches.add(new Batch(batch, lane)));
+    try (RowFile rows = part.apply(own)) {
+      for (Row row; (row = rows.next()) != null; ) {
+        try {
+          check.accept(row, own);
+        } catch (FurrowException e) {
+          throw rows.refusal(e.getMessage());
+        }
+        lanes.add(row);
+      }
+    }
+    lanes.flush();
+    return batches;
   }
 
   private void check(Row row, RowFile from) {
     try {
-      check.accept(row);
+      check.accept(row, reader);
       if (!reader.isDeletion()) {
         named.clear();
         named.or(nullColumns);

@@ -8,6 +8,7 @@ import dev.furrow.core.ScoreColumns;
 import dev.furrow.core.TrainingColumns;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.core.rows.TimeRules;
+import dev.furrow.files.ArrowPiece;
 import dev.furrow.files.LabelFile;
 import dev.furrow.files.Place;
 import dev.furrow.files.TrainingFile;
@@ -15,9 +16,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.IntStream;
-import org.apache.arrow.vector.BitVector;
-import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -180,8 +178,8 @@ final class ScoreSetCommand extends Subcommand implements Runnable {
   /**
    * Adds a batch to the summary, which names only the marks that some row has. Returns its rows.
    */
-  private static synchronized long count(VectorSchemaRoot batch, ObjectNode summary) {
-    int rows = batch.getRowCount();
+  private static synchronized long count(ArrowPiece batch, ObjectNode summary) {
+    int rows = batch.rows();
     ObjLongConsumer<String> add =
         (name, more) -> {
           if (more > 0) {
@@ -189,12 +187,10 @@ final class ScoreSetCommand extends Subcommand implements Runnable {
           }
         };
     add.accept("rows", rows);
-    add.accept("refused_rows", batch.getVector(ScoreColumns.SCORE).getNullCount());
+    add.accept("refused_rows", batch.nulls(ScoreColumns.SCORE));
     for (String mark :
         List.of(TrainingColumns.STALE, TrainingColumns.DEGRADED, ScoreColumns.UNKNOWN_ENTITY)) {
-      add.accept(
-          mark.substring(1) + "_rows",
-          IntStream.range(0, rows).map(((BitVector) batch.getVector(mark))::get).sum());
+      add.accept(mark.substring(1) + "_rows", batch.countTrue(mark));
     }
     return summary.path("rows").asLong();
   }

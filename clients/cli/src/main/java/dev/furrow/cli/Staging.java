@@ -19,6 +19,7 @@ import dev.furrow.files.InputFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -157,14 +158,17 @@ final class Staging {
   private RowInput input(List<InputFile> files, RowOptions options) {
     TableCommand.Columns table = TableCommand.columns(session.client(), request.target());
     TableSchema schema = options.applyTo(table.schema(), session.client());
-    RowReader reader =
-        request.kind() == LoadState.Kind.IMPORT
-            ? RowReader.forImport(schema)
-            : new RowReader(schema);
+    Supplier<RowReader> readers =
+        () ->
+            request.kind() == LoadState.Kind.IMPORT
+                ? RowReader.forImport(schema)
+                : new RowReader(schema);
 
     int covered = session.client().get(path(id)).path("field_count").asInt();
     Omissible omissible = table.omissible().inLoad(schema, covered);
-    return new RowInput(files, reader, omissible, options, timeCheck(table), session.output());
+    Consumer<Row> check = timeCheck(table);
+    return new RowInput(
+        files, readers, omissible, options, (row, _) -> check.accept(row), session.output());
   }
 
   private Consumer<Row> timeCheck(TableCommand.Columns table) {

@@ -9,6 +9,7 @@ import static dev.furrow.core.TrainingColumns.STALE;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.rows.TimeRules;
+import dev.furrow.files.ArrowPiece;
 import dev.furrow.files.LabelFile;
 import dev.furrow.files.Place;
 import dev.furrow.files.TrainingFile;
@@ -16,9 +17,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.arrow.vector.BigIntVector;
-import org.apache.arrow.vector.BitVector;
-import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -131,7 +129,10 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
                         ask ->
                             labelFile.readRows(
                                 outline.maxRows(), rows -> ask.accept(rows.encode())));
-                    return result.write(pieces::next, batch -> progress.update(totals.add(batch)));
+                    result.note("snapshot", outline.snapshot());
+                    return result.write(
+                        pieces::next,
+                        piece -> progress.update(totals.add(piece, outline.marksUnknown())));
                   }
                 });
     output()
@@ -168,20 +169,13 @@ final class TrainingSetCommand extends Subcommand implements Runnable {
     long unknown;
 
     /** Returns the rows so far. */
-    synchronized long add(VectorSchemaRoot batch) {
-      BigIntVector simulatedValues = (BigIntVector) batch.getVector(SIMULATED);
-      BitVector staleRows = (BitVector) batch.getVector(STALE);
-      BitVector degradedRows = (BitVector) batch.getVector(DEGRADED);
-      BitVector goneRows = (BitVector) batch.getVector(GONE);
-      BitVector unknownRows = (BitVector) batch.getVector(UNKNOWN_ENTITY);
-      for (int row = 0; row < batch.getRowCount(); row++) {
-        simulated += simulatedValues.get(row);
-        stale += staleRows.get(row);
-        degraded += degradedRows.get(row);
-        gone += goneRows.get(row);
-        unknown += unknownRows == null ? 0 : unknownRows.get(row);
-      }
-      rows += batch.getRowCount();
+    synchronized long add(ArrowPiece piece, boolean marksUnknown) {
+      simulated += piece.sum(SIMULATED);
+      stale += piece.countTrue(STALE);
+      degraded += piece.countTrue(DEGRADED);
+      gone += piece.countTrue(GONE);
+      unknown += marksUnknown ? piece.countTrue(UNKNOWN_ENTITY) : 0;
+      rows += piece.rows();
       return rows;
     }
   }

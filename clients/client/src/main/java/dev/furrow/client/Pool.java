@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -48,6 +49,11 @@ final class Pool {
   private static final long HANDSHAKE_PAUSE_MILLIS_PER_CONNECTION = 2;
   private static final long HELD_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int LONGEST_RUN = 16;
+
+  /** In the usual 8 KiB, an answer of many megabytes is copied again for each thousand. */
+  private static final HttpDecoderConfig WHOLE_READS =
+      new HttpDecoderConfig().setMaxChunkSize(1 << 20);
+
   private static final int MAX_ANSWER_BYTES = 1 << 30;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
@@ -105,7 +111,7 @@ final class Pool {
                     channel
                         .pipeline()
                         .addLast(
-                            new HttpClientCodec(),
+                            new HttpClientCodec(WHOLE_READS, false, false),
                             new HttpObjectAggregator(MAX_ANSWER_BYTES),
                             new Connection(Pool.this, channel, node, authorization));
                   }

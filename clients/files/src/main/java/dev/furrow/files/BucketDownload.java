@@ -67,7 +67,10 @@ final class BucketDownload {
           .forEach(files::add);
     }
     if (files.isEmpty()) {
-      throw FurrowException.badInput(place + " does not exist, or holds no files");
+      throw FurrowException.badInput(
+          place
+              + " does not exist, or holds no files"
+              + (key.contains("*") ? "; name the folder, and not a pattern" : ""));
     }
     for (int end = 0; end >= 0 && !key.isEmpty(); end = key.indexOf('/', end + 1)) {
       noteMarkersIn(end == 0 ? "" : key.substring(0, end + 1));

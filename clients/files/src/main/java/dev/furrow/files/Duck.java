@@ -18,10 +18,11 @@ import java.util.Properties;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.arrow.c.ArrowArrayStream;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.ipc.ArrowReader;
 import org.duckdb.DuckDBAppender;
-import org.duckdb.DuckDBChunkedResult;
 import org.duckdb.DuckDBConnection;
-import org.duckdb.DuckDBPreparedStatement;
+import org.duckdb.DuckDBResultSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Duck implements AutoCloseable {
   private static final String MEMORY_LIMIT = "2GB";
-  private static final int MAX_THREADS = 4;
 
   /** A column and its DuckDB type. */
   record Column(String name, String type) {}
@@ -48,8 +48,8 @@ final class Duck implements AutoCloseable {
       settings.setProperty("autoload_known_extensions", "false");
       settings.setProperty("memory_limit", MEMORY_LIMIT);
       settings.setProperty("temp_directory", scratch.resolve("spill").toString());
-      int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
-      settings.setProperty("threads", Integer.toString(threads));
+      // With more, the calling thread spins for as long as another works or waits for the cluster.
+      settings.setProperty("threads", "1");
       settings.setProperty("jdbc_stream_results", "true");
       connection =
           DriverManager.getConnection("jdbc:duckdb:", settings).unwrap(DuckDBConnection.class);
@@ -82,6 +82,11 @@ final class Duck implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A place for a file that ends with this database. */
+  Path scratchFile(String name) {
+    return scratch.resolve(name);
   }
 
   void execute(String sql) {
@@ -137,9 +142,10 @@ final class Duck implements AutoCloseable {
     }
   }
 
-  /** Streams a query's result. It ends with this database. */
-  DuckDBChunkedResult stream(String sql) throws SQLException {
-    return connection.prepareStatement(sql).unwrap(DuckDBPreparedStatement.class).query();
+  /** Streams a query's result. Close it before this database. */
+  ArrowReader stream(String sql, BufferAllocator memory, int batchRows) throws SQLException {
+    ResultSet result = connection.prepareStatement(sql).executeQuery();
+    return (ArrowReader) result.unwrap(DuckDBResultSet.class).arrowExportStream(memory, batchRows);
   }
 
   DuckDBAppender appender(String table) throws SQLException {

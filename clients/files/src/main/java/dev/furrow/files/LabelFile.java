@@ -2,7 +2,6 @@ package dev.furrow.files;
 
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
-import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowReader;
@@ -118,7 +117,7 @@ public final class LabelFile {
   private void copyColumns(Duck duck, String table, long count) {
     new LabelColumns(duck, schema, keyFields, options).copyInto(table, files);
     if (duck.count(table) != count) {
-      throw FurrowException.badInput("the labels changed while they were read; try again");
+      throw ParquetPieces.labelsChanged();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.furrow.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
@@ -117,6 +119,19 @@ final class Nulls {
       }
     } catch (FurrowException e) {
       throw withAdvice(e, text);
+    }
+  }
+
+  /** The same for valid UTF-8, which must not change until the row has been used. */
+  void fill(Cell cell, byte[] text, int offset, int length) {
+    if (!texts.isEmpty() || !cell.holdsText()) {
+      fill(cell, new String(text, offset, length, UTF_8));
+      return;
+    }
+    try {
+      cell.utf8(text, offset, length);
+    } catch (FurrowException e) {
+      throw withAdvice(e, new String(text, offset, length, UTF_8));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.furrow.core.FurrowException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -40,29 +41,44 @@ final class Output {
     }
   }
 
-  /**
-   * Replaces any file of that name.
-   *
-   * @param count runs once the rows are written; if it throws, no file appears
-   */
-  long write(Duck duck, List<Duck.Column> columns, String relation, LongSupplier count) {
-    String selected = columns.stream().map(this::spelling).collect(joining(", "));
+  /** Fills a file, and returns how many rows it has. */
+  interface Writer {
+    long write(Path draft) throws IOException;
+  }
+
+  /** Replaces any file of that name, unless the writer throws. */
+  long write(Writer writer) {
     Path draft = target.resolveSibling("." + UUID.randomUUID() + ".tmp");
     draft.toFile().deleteOnExit(); // A signal ends the process without the finally below.
     try {
       try {
-        duck.execute(
-            "COPY (SELECT %s FROM %s) TO %s (%s)"
-                .formatted(selected, relation, Duck.literal(draft), copyOptions()));
-        long rows = count.getAsLong();
+        long rows = writer.write(draft);
         Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
         return rows;
       } finally {
         Files.deleteIfExists(draft);
       }
-    } catch (IOException e) {
+    } catch (FileSystemException e) {
       throw new UncheckedIOException(e);
+    } catch (IOException e) {
+      throw FurrowException.badInput("cannot write " + target + ": " + e.getMessage());
     }
+  }
+
+  /**
+   * The same for a query.
+   *
+   * @param count runs once the rows are written; if it throws, no file appears
+   */
+  long write(Duck duck, List<Duck.Column> columns, String relation, LongSupplier count) {
+    String selected = columns.stream().map(this::spelling).collect(joining(", "));
+    return write(
+        draft -> {
+          duck.execute(
+              "COPY (SELECT %s FROM %s) TO %s (%s)"
+                  .formatted(selected, relation, Duck.literal(draft), copyOptions()));
+          return count.getAsLong();
+        });
   }
 
   /** Refuses a value that must be exact, if guarding it from spreadsheets would change it. */
@@ -73,6 +89,10 @@ final class Output {
               + column
               + " starts like a spreadsheet's formula, so CSV would change it; write .parquet or .jsonl");
     }
+  }
+
+  boolean isParquet() {
+    return format == Format.PARQUET;
   }
 
   boolean isCsv() {

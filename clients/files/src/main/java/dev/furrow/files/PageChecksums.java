@@ -14,6 +14,7 @@ import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 
@@ -40,17 +41,21 @@ final class PageChecksums {
 
   /** DuckDB's parquet_metadata fails on statistics that it can't convert, in any column. */
   private static List<ColumnMetaData> chunksOf(FileChannel channel) throws IOException {
-    long tail = channel.size() - TAIL_BYTES;
-    int length = Integer.reverseBytes(new DataInputStream(from(tail, channel)).readInt());
-    return Util.readFileMetaData(from(tail - length, channel)).getRow_groups().stream()
+    return footerOf(channel).getRow_groups().stream()
         .flatMap(group -> group.getColumns().stream())
         .map(ColumnChunk::getMeta_data)
         .filter(chunk -> chunk.getNum_values() > 0)
         .toList();
   }
 
+  static FileMetaData footerOf(FileChannel channel) throws IOException {
+    long tail = channel.size() - TAIL_BYTES;
+    int length = Integer.reverseBytes(new DataInputStream(from(tail, channel)).readInt());
+    return Util.readFileMetaData(from(tail - length, channel));
+  }
+
   /** Some writers give 0 as the offset of a dictionary that is not there. */
-  private static long startOf(ColumnMetaData chunk) {
+  static long startOf(ColumnMetaData chunk) {
     long dictionary = chunk.getDictionary_page_offset();
     long data = chunk.getData_page_offset();
     return dictionary == 0 ? data : Math.min(dictionary, data);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Cell;
+import dev.furrow.core.rows.RowReader;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -14,7 +15,6 @@ import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.duckdb.DuckDBReadableVector;
 
 /**
  * How one column of a Parquet file reaches its cell.
@@ -28,7 +28,7 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
 
   /** Hands one value, which is not null, to a cell. */
   interface Transfer {
-    void move(DuckDBReadableVector from, long row, Cell to);
+    void move(ParquetValues from, int row, Cell to);
   }
 
   static ParquetColumn of(Duck.Column column, boolean isHalf, Cell cell, Nulls nulls) {
@@ -38,18 +38,17 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
       throw cell.refusal("holds lists or structures, not single values");
     }
     if (type.startsWith("DECIMAL")) {
-      return new ParquetColumn(name, cell, (from, row, to) -> to.number(from.getBigDecimal(row)));
+      return new ParquetColumn(name, cell, (from, row, to) -> to.number(from.decimal(row)));
     }
     return switch (type) {
       case "TINYINT", "SMALLINT", "INTEGER", "BIGINT", "UTINYINT", "USMALLINT", "UINTEGER" ->
-          new ParquetColumn(
-              name + "::BIGINT", cell, (from, row, to) -> to.number(from.getLong(row)));
+          new ParquetColumn(name + "::BIGINT", cell, (from, row, to) -> to.number(from.whole(row)));
       case "FLOAT" ->
           new ParquetColumn(
               withoutNaN(name),
               cell,
               (from, row, to) -> {
-                float value = (float) from.getDouble(row);
+                float value = (float) from.real(row);
                 if (isHalf) {
                   to.float16(value);
                 } else {
@@ -57,10 +56,10 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
                 }
               });
       case "DOUBLE" ->
-          new ParquetColumn(
-              withoutNaN(name), cell, (from, row, to) -> to.number(from.getDouble(row)));
+          new ParquetColumn(withoutNaN(name), cell, (from, row, to) -> to.number(from.real(row)));
       case "BOOLEAN" ->
-          new ParquetColumn(name, cell, (from, row, to) -> to.bool(from.getBoolean(row)));
+          new ParquetColumn(
+              name + "::BIGINT", cell, (from, row, to) -> to.bool(from.whole(row) != 0));
       case "TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ_NS" -> ofTimes(name, type, cell, Cell::instant);
       case "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS" ->
           ofTimes(
@@ -75,8 +74,15 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
           new ParquetColumn(
               type.equals("BLOB") ? "decode(" + name + ")" : name + "::VARCHAR",
               cell,
-              (from, row, to) -> nulls.fill(to, from.getString(row)));
+              (from, row, to) ->
+                  nulls.fill(to, from.texts(), from.textStart(row), from.textLength(row)));
     };
+  }
+
+  /** The same for another reader of the table. */
+  ParquetColumn into(RowReader reader) {
+    return new ParquetColumn(
+        expression, Objects.requireNonNull(reader.cell(cell.name())), transfer);
   }
 
   /** Selects a column, with nulls for the texts, numbers and times that stand for them. */
@@ -125,7 +131,7 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
         expression,
         cell,
         (from, row, to) -> {
-          long time = from.getLong(row);
+          long time = from.whole(row);
           if (time == INFINITE) {
             throw to.refusal(
                 "is an infinite time; write a null or a date in its place, or add --null infinity or --null=-infinity");

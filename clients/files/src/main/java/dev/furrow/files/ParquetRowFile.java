@@ -7,31 +7,37 @@ import dev.furrow.core.rows.FlatColumns;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.UndeclaredNames;
+import dev.furrow.files.ParquetScan.Chunk;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import org.duckdb.DuckDBChunkedResult;
-import org.duckdb.DuckDBDataChunkReader;
-import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 
 /** Rows from Parquet, which DuckDB decodes a chunk at a time. */
 final class ParquetRowFile extends RowFile {
-  private final Duck duck = new Duck();
+  /** Enough to fill a batch in each of an upload's lanes. */
+  private static final long PART_BYTES = 16 << 20;
+
   private final Binding binding;
   private final List<String> operations = new ArrayList<>();
   private final ParquetColumn[] columns;
-  private final DuckDBReadableVector[] vectors;
+  private final Supplier<Chunk> chunks;
+  private final Runnable closer;
+
+  /** Where its rows end in the file. */
   private final long totalRows;
-  private final DuckDBChunkedResult result;
+
   private long rowsRead;
-  private long chunkRows;
-  private long rowInChunk;
+  private Chunk chunk = new Chunk(0, new ParquetValues[0]);
+  private int rowInChunk;
 
   ParquetRowFile(InputFile file, RowReader reader, CsvOptions options) {
     super(file, reader, options);
+    Duck duck = new Duck();
     try {
       ParquetSource source = new ParquetSource(duck, file);
       String relation = source.relation();
@@ -40,7 +46,7 @@ final class ParquetRowFile extends RowFile {
           Binding.of(
               source.names(),
               _ -> true,
-              (column, member) -> hasMember(relation, header.get(column), member),
+              (column, member) -> hasMember(duck, relation, header.get(column), member),
               file,
               reader);
       useFoldersWhereAbsent(binding.names(), binding::hasColumn);
@@ -55,12 +61,20 @@ final class ParquetRowFile extends RowFile {
                   column ->
                       source.bind(column.index(), header.get(column.index()), column.cell(), nulls))
               .toArray(ParquetColumn[]::new);
-      vectors = new DuckDBReadableVector[columns.length];
       totalRows = duck.count(relation);
       String selected =
           Arrays.stream(columns).map(ParquetColumn::expression).collect(joining(", "));
       // Folder names may give every column, and then only the number of rows is needed.
-      result = duck.stream("SELECT " + (selected.isEmpty() ? "1" : selected) + " FROM " + relation);
+      String query =
+          "SELECT " + (selected.isEmpty() ? "1::BIGINT" : selected) + " FROM " + relation;
+      ParquetScan scan = new ParquetScan(duck, query, totalRows);
+      chunks = scan::next;
+      closer =
+          () -> {
+            try (duck) {
+              scan.close();
+            }
+          };
     } catch (SQLException e) {
       duck.close();
       throw duck.refusal(e);
@@ -68,6 +82,45 @@ final class ParquetRowFile extends RowFile {
       duck.close();
       throw e;
     }
+  }
+
+  /** A part of another, from a row of its first chunk on. */
+  private ParquetRowFile(
+      ParquetRowFile whole, RowReader reader, List<Chunk> own, int first, long from, long to) {
+    super(whole.file, reader, whole.options);
+    binding = whole.binding;
+    useFoldersWhereAbsent(binding.names(), binding::hasColumn);
+    columns =
+        Arrays.stream(whole.columns).map(one -> one.into(reader)).toArray(ParquetColumn[]::new);
+    chunks = own.iterator()::next;
+    closer = () -> {};
+    chunk = chunks.get();
+    rowInChunk = first;
+    rowsRead = from;
+    totalRows = to;
+  }
+
+  @Override
+  public @Nullable Function<RowReader, RowFile> takePart() {
+    if (rowsRead == totalRows) {
+      return null;
+    }
+    List<Chunk> own = new ArrayList<>(List.of(chunk));
+    int first = rowInChunk;
+    long from = rowsRead;
+    rowsRead += chunk.rows() - rowInChunk;
+    try {
+      for (long bytes = 0; bytes < PART_BYTES && rowsRead < totalRows; bytes += chunk.bytes()) {
+        chunk = chunks.get();
+        own.add(chunk);
+        rowsRead += chunk.rows();
+      }
+    } catch (FurrowException e) {
+      throw refusal(e.getMessage());
+    }
+    rowInChunk = chunk.rows();
+    long to = rowsRead;
+    return other -> new ParquetRowFile(this, other, own, first, from, to);
   }
 
   /** A list's items have operations of their own. */
@@ -86,7 +139,7 @@ final class ParquetRowFile extends RowFile {
   }
 
   /** A struct's type names its members. Those of a map or a text show only in the values. */
-  private boolean hasMember(String relation, Duck.Column column, String member) {
+  private static boolean hasMember(Duck duck, String relation, Duck.Column column, String member) {
     String rowsWithIt =
         "%s WHERE regexp_matches(%s::VARCHAR, %s)"
             .formatted(
@@ -103,30 +156,20 @@ final class ParquetRowFile extends RowFile {
       return null;
     }
     rowsRead++;
-    while (rowInChunk == chunkRows) {
-      nextChunk();
+    if (rowInChunk == chunk.rows()) {
+      chunk = chunks.get();
+      rowInChunk = 0;
     }
-    long row = rowInChunk++;
+    int row = rowInChunk++;
     reader.begin();
     fillFromPartition();
+    ParquetValues[] values = chunk.columns();
     for (int i = 0; i < columns.length; i++) {
-      if (!vectors[i].isNull(row)) {
-        columns[i].transfer().move(vectors[i], row, columns[i].cell());
+      if (values[i].isPresent(row)) {
+        columns[i].transfer().move(values[i], row, columns[i].cell());
       }
     }
     return reader.finish();
-  }
-
-  private void nextChunk() {
-    // The driver reports a failure in mid-stream as the end, so the footer's count decides.
-    if (!result.nextChunk()) {
-      throw FurrowException.badInput(
-          "the file is damaged from about here on; it should have " + totalRows + " rows");
-    }
-    DuckDBDataChunkReader chunk = result.chunk();
-    Arrays.setAll(vectors, chunk::vector);
-    chunkRows = chunk.rowCount();
-    rowInChunk = 0;
   }
 
   @Override
@@ -151,6 +194,6 @@ final class ParquetRowFile extends RowFile {
 
   @Override
   public void close() {
-    duck.close();
+    closer.run();
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ public abstract sealed class RowFile implements AutoCloseable
   final InputFile file;
   final RowReader reader;
   final Nulls nulls;
-  private final CsvOptions options;
+  final CsvOptions options;
   private final List<Map.Entry<Cell, String>> partition = new ArrayList<>();
   private @Nullable BitSet columns;
   private @Nullable List<String> undeclared;
@@ -103,6 +104,16 @@ public abstract sealed class RowFile implements AutoCloseable
     } catch (UncheckedIOException e) {
       throw refusal(unreadable(e));
     }
+  }
+
+  /**
+   * Takes some of the next rows, for any thread to read with a reader of its own, which must be
+   * made like this file's. All of a part's rows name what the last one did.
+   *
+   * @return null at the end, and in a format that can't be divided
+   */
+  public @Nullable Function<RowReader, RowFile> takePart() {
+    return null;
   }
 
   /** An error about the last row. */

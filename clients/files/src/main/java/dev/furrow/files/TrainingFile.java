@@ -3,16 +3,16 @@ package dev.furrow.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.Field;
-import dev.furrow.core.FurrowException;
 import dev.furrow.core.ScoreColumns;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.arrow.c.ArrowArrayStream;
 import org.apache.arrow.c.Data;
 import org.apache.arrow.memory.BufferAllocator;
@@ -25,12 +25,15 @@ import org.jspecify.annotations.Nullable;
 /** Writes a label file's columns and then some more, which pass through and are never stored. */
 public final class TrainingFile implements AutoCloseable {
   private final Output output;
-  private final Duck duck;
+  private final List<Field> added;
+  private final boolean hasReasons;
   private final List<Duck.Column> columns = new ArrayList<>();
+  private final Map<String, String> notes = new TreeMap<>();
   private final boolean hasLabels;
+  private @Nullable Duck duck;
 
   public TrainingFile(LabelFile labels, Path target, List<Field> added) {
-    this(labels, target, added.stream().map(TrainingFile::column));
+    this(labels, target, added, false);
   }
 
   /**
@@ -41,40 +44,49 @@ public final class TrainingFile implements AutoCloseable {
    */
   public static TrainingFile ofScores(
       @Nullable LabelFile keys, Path target, List<Field> added, boolean hasReasons) {
-    Duck.Column reasons = new Duck.Column(ScoreColumns.REASONS, Output.REASONS);
-    return new TrainingFile(
-        keys,
-        target,
-        Stream.concat(
-            added.stream().map(TrainingFile::column),
-            hasReasons ? Stream.of(reasons) : Stream.empty()));
+    return new TrainingFile(keys, target, added, hasReasons);
   }
 
   /** A file of just these columns. */
   public static TrainingFile of(Path target, List<Field> columns) {
-    return new TrainingFile(null, target, columns.stream().map(TrainingFile::column));
+    return new TrainingFile(null, target, columns, false);
   }
 
-  private static Duck.Column column(Field field) {
-    return new Duck.Column(field.name(), TableWriter.sqlType(field.type()));
-  }
-
-  private TrainingFile(@Nullable LabelFile labels, Path target, Stream<Duck.Column> added) {
+  private TrainingFile(
+      @Nullable LabelFile labels, Path target, List<Field> added, boolean hasReasons) {
+    this.added = added;
+    this.hasReasons = hasReasons;
     hasLabels = labels != null;
     output = new Output(target);
-    duck = new Duck();
     try {
       if (labels != null) {
-        labels.copyInto(duck, "labels");
-        columns.addAll(duck.columns("labels"));
+        labels.copyInto(duck(), "labels");
+        columns.addAll(duck().columns("labels"));
         labels.keyColumns().forEach(this::requireExactKeys);
       }
-      added.forEach(columns::add);
+      added.forEach(
+          field -> columns.add(new Duck.Column(field.name(), TableWriter.sqlType(field.type()))));
+      if (hasReasons) {
+        columns.add(new Duck.Column(ScoreColumns.REASONS, Output.REASONS));
+      }
       Output.requireDistinct(columns.stream().map(Duck.Column::name));
     } catch (RuntimeException e) {
-      duck.close();
+      close();
       throw e;
     }
+  }
+
+  /** It takes a second to start, and an export needs none. */
+  private Duck duck() {
+    if (duck == null) {
+      duck = new Duck();
+    }
+    return duck;
+  }
+
+  /** Puts a text into the file's metadata, if that is Parquet without reasons. */
+  public void note(String key, String text) {
+    notes.put(key, text);
   }
 
   /** With an apostrophe before it, a key such as a phone number would be another. */
@@ -82,16 +94,18 @@ public final class TrainingFile implements AutoCloseable {
     List<String> names = columns.stream().map(Duck.Column::name).toList();
     Duck.Column key = columns.get(ColumnNames.find(names, entityColumn));
     if (output.isCsv() && key.type().equals("VARCHAR")) {
-      duck.forEachRow(
-          "SELECT DISTINCT left(%s, 1) FROM labels".formatted(Duck.identifier(key.name())),
-          row ->
-              row.values()
-                  .forEach(first -> Output.requireNoFormula(key.name(), String.valueOf(first))));
+      duck()
+          .forEachRow(
+              "SELECT DISTINCT left(%s, 1) FROM labels".formatted(Duck.identifier(key.name())),
+              row ->
+                  row.values()
+                      .forEach(
+                          first -> Output.requireNoFormula(key.name(), String.valueOf(first))));
     }
   }
 
   public long labelCount() {
-    return duck.count("labels");
+    return duck().count("labels");
   }
 
   /**
@@ -99,17 +113,44 @@ public final class TrainingFile implements AutoCloseable {
    *
    * @param pieces gives a row for each label, in order, in Arrow IPC streams of one batch each: at
    *     least one, then null
-   * @param observer sees each batch
+   * @param observer sees each piece
    */
-  public long write(Supplier<byte @Nullable []> pieces, Consumer<VectorSchemaRoot> observer) {
+  public long write(Supplier<byte @Nullable []> pieces, Consumer<ArrowPiece> observer) {
+    Supplier<byte @Nullable []> observed =
+        () -> {
+          byte[] next = pieces.get();
+          if (next != null) {
+            observer.accept(new ArrowPiece(next));
+          }
+          return next;
+        };
+    return output.isParquet() && !hasReasons ? encode(observed) : copy(observed);
+  }
+
+  private long encode(Supplier<byte @Nullable []> pieces) {
+    ParquetPieces parquet =
+        new ParquetPieces(
+            added, () -> pieces.get() instanceof byte[] next ? new ArrowPiece(next) : null);
+    if (!hasLabels) {
+      return output.write(draft -> parquet.write(draft, notes));
+    }
+    // Only DuckDB knows all the types that a label's columns may have.
+    Path labels = duck().scratchFile("labels.parquet");
+    duck()
+        .execute(
+            "COPY labels TO %s (FORMAT parquet, ROW_GROUP_SIZE %d, DICTIONARY_SIZE_LIMIT 1024)"
+                .formatted(Duck.literal(labels), parquet.groupRows()));
+    return output.write(draft -> parquet.writeBeside(labels, draft, notes));
+  }
+
+  private long copy(Supplier<byte @Nullable []> pieces) {
     try (BufferAllocator memory = new RootAllocator();
-        ArrowPieces arriving =
-            new ArrowPieces(memory, pieces, observer.andThen(this::requireExact));
+        ArrowPieces arriving = new ArrowPieces(memory, pieces, this::requireExact);
         ArrowArrayStream stream = ArrowArrayStream.allocateNew(memory)) {
       Data.exportArrayStream(memory, arriving, stream);
-      duck.register("arriving", stream);
+      duck().register("arriving", stream);
       return output.write(
-          duck,
+          duck(),
           columns,
           hasLabels ? "labels POSITIONAL JOIN arriving" : "arriving",
           () -> checked(arriving.finish()));
@@ -133,13 +174,15 @@ public final class TrainingFile implements AutoCloseable {
 
   private long checked(long rows) {
     if (hasLabels && rows != labelCount()) {
-      throw FurrowException.badInput("the labels changed while they were read; try again");
+      throw ParquetPieces.labelsChanged();
     }
     return rows;
   }
 
   @Override
   public void close() {
-    duck.close();
+    if (duck != null) {
+      duck.close();
+    }
   }
 }

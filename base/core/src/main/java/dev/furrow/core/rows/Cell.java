@@ -78,7 +78,7 @@ public final class Cell {
   }
 
   /** Valid UTF-8, which must not change until the row has been used. */
-  void utf8(byte[] text, int offset, int length) {
+  public void utf8(byte[] text, int offset, int length) {
     try {
       converter.text(text, offset, length);
     } catch (FurrowException e) {
@@ -107,7 +107,14 @@ public final class Cell {
   }
 
   public void number(long value) {
-    give(to -> to.whole(value));
+    try {
+      converter.whole(value);
+    } catch (FurrowException e) {
+      throw refusal(e.getMessage());
+    }
+    if (twin != null) {
+      twin.number(value);
+    }
   }
 
   /** For an exact type, the shortest decimal that denotes this double, which must fit. */

@@ -93,6 +93,7 @@ abstract class Converter {
     private final int maxBytes;
     private final boolean[] present;
     private final int field;
+    private final byte[] digits = new byte[20];
 
     Textual(Row.Text target, int maxBytes, boolean[] present, int field) {
       super("text");
@@ -131,7 +132,14 @@ abstract class Converter {
 
     @Override
     void whole(long value) {
-      set(Long.toString(value));
+      int start = digits.length;
+      for (long rest = value; rest != 0 || start == digits.length; rest /= 10) {
+        digits[--start] = (byte) ('0' + Math.abs(rest % 10));
+      }
+      if (value < 0) {
+        digits[--start] = '-';
+      }
+      text(digits, start, digits.length - start);
     }
 
     @Override
@@ -139,8 +147,8 @@ abstract class Converter {
       set(Decimals.wholeText(value));
     }
 
-    private void set(String digits) {
-      text(digits.getBytes(UTF_8), 0, digits.length());
+    private void set(String spelt) {
+      text(spelt.getBytes(UTF_8), 0, spelt.length());
     }
 
     /** A point or an exponent shows that the number has been a double, which holds 15 digits. */

@@ -7,6 +7,10 @@ import dev.furrow.acceptance.TestCluster;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.core.ErrorCode;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +32,9 @@ class IngestCommandTest {
     client.apply(
         Map.of(
             "fees.yaml",
-            "sources: [{name: fees, team: t, entity: who, id: id, time: at, origin: 2026-01-01T00:00:00Z, watermark: caught_up}]"));
+            "sources: [{name: fees, team: t, entity: who, id: id, time: at, origin: 2026-01-01T00:00:00Z, watermark: caught_up}]",
+            "notes.yaml",
+            "sources: [{name: notes, team: t, entity: who, id: id, time: at, fields: {n: long, text: string}, watermark: caught_up}]"));
   }
 
   @AfterAll
@@ -51,6 +57,40 @@ class IngestCommandTest {
       command.waitFor();
 
       assertThat(courier.deliver()).isEqualTo(ErrorCode.EXPIRED.httpStatus());
+    }
+  }
+
+  /** Its 60 MB are read in several parts at once. */
+  @Test
+  void inALargeParquetFileTheLastVersionWinsAndABadRowIsNamed() throws SQLException {
+    String rows =
+        """
+        SELECT i % 50 AS who, 1 AS id, TIMESTAMPTZ '2026-02-01 00:00:00Z' AS "at",
+          CASE WHEN i = BAD THEN 'x' ELSE i::VARCHAR END AS n, repeat('x', 1000) AS text
+        FROM range(60000) t(i)""";
+    Cli cli = CLUSTER.cli();
+    Path file = cli.write("notes.parquet", "");
+
+    saveParquet(rows.replace("BAD", "54320"), file);
+    assertThat(cli.refusal("ingest", "notes", file)).contains("row 54321", "'x'");
+
+    saveParquet(rows.replace("BAD", "-1"), file);
+    assertThat(cli.json("ingest", "notes", file).get("rows").asLong()).isEqualTo(60_000);
+    Path exported = file.resolveSibling("notes");
+    var _ = cli.json("export", "notes", "--out", exported);
+    try (Connection sql = DriverManager.getConnection("jdbc:duckdb:");
+        ResultSet last =
+            sql.createStatement()
+                .executeQuery(
+                    "SELECT count(*) FROM '%s/*.parquet' WHERE n = 59950 + who::INT"
+                        .formatted(exported))) {
+      assertThat(last.next() ? last.getInt(1) : 0).isEqualTo(50);
+    }
+  }
+
+  private static void saveParquet(String query, Path file) throws SQLException {
+    try (Connection sql = DriverManager.getConnection("jdbc:duckdb:")) {
+      sql.createStatement().execute("COPY (%s) TO '%s'".formatted(query, file));
     }
   }
 
