@@ -14,9 +14,5 @@
       <groupId>dev.furrow</groupId>
       <artifactId>furrow-runtime</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.apache.arrow</groupId>
-      <artifactId>arrow-format</artifactId>
-    </dependency>
   </dependencies>
 </project>

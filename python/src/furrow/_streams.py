@@ -1,10 +1,12 @@
 """Takes a table's rows a part at a time, and encodes each part as the body of a call."""
 
+import base64
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import pandas as pd
 import pyarrow as pa
+from tqdm.auto import tqdm
 
 from furrow._encoding import (
     BYTES_PER_PIECE,
@@ -47,22 +49,36 @@ def parts(rows: Table) -> Iterator[pd.DataFrame | pa.Table]:
 
 def bodies(table: pa.Table, types: Mapping[str, str], *, is_nested: bool) -> Iterator[Body]:
     """`types` has the declared columns. A node makes room for each of them, given or not."""
-    columns = {name: _as_sent(name, table[name], types) for name in table.column_names}
-    as_arrow = not is_nested and all(column is not None for column in columns.values())
-    if as_arrow:
-        table = pa.table(columns)
-    step = max(1, (_CELLS_AS_ARROW if as_arrow else _CELLS_AS_JSON) // max(len(types), table.num_columns))
+    cast = None if is_nested else as_arrow(table, types)
+    step = max(1, (_CELLS_AS_JSON if cast is None else _CELLS_AS_ARROW) // max(len(types), table.num_columns))
     for first in range(0, table.num_rows, step):
-        yield from _halved_to_fit(table.slice(first, step), as_arrow)
+        yield from _halved_to_fit((table if cast is None else cast).slice(first, step), cast is not None)
 
 
-def _halved_to_fit(table: pa.Table, as_arrow: bool) -> Iterator[Body]:
-    body = _arrow_body(table) if as_arrow else Body(dumps(records(table)), "application/json", table.num_rows)
+def as_arrow(table: pa.Table, types: Mapping[str, str]) -> pa.Table | None:
+    """In the types that a node takes as Arrow, or None if only JSON can spell a column."""
+    columns = {name: _as_sent(name, table[name], types) for name in table.column_names}
+    return None if any(column is None for column in columns.values()) else pa.table(columns)
+
+
+def arrow_pieces(table: pa.Table, rows: int, label: str) -> Iterator[tuple[int, str]]:
+    """Yields each piece of a table that is `as_arrow`, in Base64, with its first row's position."""
+    with tqdm(total=table.num_rows, desc=label, unit=" rows", disable=None, leave=False) as bar:
+        start, step = 0, max(1, min(rows, _CELLS_AS_ARROW // table.num_columns))
+        for first in range(0, table.num_rows, step):
+            for body in _halved_to_fit(table.slice(first, step), True):
+                yield start, base64.b64encode(body.content).decode()
+                start += body.rows
+                bar.update(body.rows)
+
+
+def _halved_to_fit(table: pa.Table, is_arrow: bool) -> Iterator[Body]:
+    body = _arrow_body(table) if is_arrow else Body(dumps(records(table)), "application/json", table.num_rows)
     if table.num_rows == 1 or len(body.content) <= BYTES_PER_PIECE:
         yield body
     else:
-        yield from _halved_to_fit(table.slice(0, table.num_rows // 2), as_arrow)
-        yield from _halved_to_fit(table.slice(table.num_rows // 2), as_arrow)
+        yield from _halved_to_fit(table.slice(0, table.num_rows // 2), is_arrow)
+        yield from _halved_to_fit(table.slice(table.num_rows // 2), is_arrow)
 
 
 def _arrow_body(table: pa.Table) -> Body:

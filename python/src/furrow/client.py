@@ -26,7 +26,7 @@ from furrow._http import Connection, path
 from furrow._intact import intact_key, intact_keys, require_intact, short_floats
 from furrow._manifest import Features, by_name, manifest_entry, spelled, with_categories
 from furrow._paths import flatten
-from furrow._streams import Body, bodies, parts
+from furrow._streams import Body, arrow_pieces, as_arrow, bodies, parts
 from furrow.errors import FurrowError
 from furrow.results import (
     Erasure,
@@ -306,8 +306,14 @@ class Client:
         if clashes := {*names, *marks} & set(table.column_names):
             raise ValueError(f"the labels already have the columns {sorted(clashes)}")
         keys = _label_columns(table, outline["entity_column"], outline["inputs"])
-        size = min(outline["max_rows"], _CELLS_PER_REQUEST // keys.num_columns)
-        asked = ((start, {"labels": piece}) for start, piece in pieces(keys, size, label))
+        types = _label_types(outline["entity_column"], outline["inputs"])
+        asked: Iterator[tuple[int, Json]]
+        if outline.get("takes_arrow") and (cast := as_arrow(keys, types)) is not None:
+            encoded = arrow_pieces(cast, outline["max_rows"], label)
+            asked = ((start, {"arrow_labels": piece}) for start, piece in encoded)
+        else:
+            size = min(outline["max_rows"], _CELLS_PER_REQUEST // keys.num_columns)
+            asked = ((start, {"labels": piece}) for start, piece in pieces(keys, size, label))
         pinned = order | {"snapshot": outline["snapshot"]}
         rows = self._rows_of(path("training-sets", "rows"), pinned, asked, {"labels": []})
         added = with_categories(rows, features)
@@ -722,9 +728,13 @@ def _advice_for_exports(knows_order: bool) -> Iterator[None]:
 
 
 def _label_columns(labels: pa.Table, entity_column: str, fields: list[Json]) -> pa.Table:
-    types = {entity_column: "string", "event_time": "timestamp"} | _types(fields)
+    types = _label_types(entity_column, fields)
     require_intact(labels, types)
     return require_columns(labels, list(types))
+
+
+def _label_types(entity_column: str, fields: list[Json]) -> dict[str, str]:
+    return {entity_column: "string", "event_time": "timestamp"} | _types(fields)
 
 
 def _types(fields: list[Json]) -> dict[str, str]:

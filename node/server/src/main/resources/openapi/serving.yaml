@@ -195,6 +195,7 @@ paths:
                         type: {type: string}
                   max_rows: {type: integer, description: The most labels in one call for rows.}
                   marks_unknown: {type: boolean, description: "Whether the rows have `_unknown_entity`, as they do from release 0.6.0 on."}
+                  takes_arrow: {type: boolean, description: "Whether every node reads `arrow_labels`, as they do from release 0.6.0 on."}
   /v1/training-sets/rows:
     post:
       operationId: getTrainingRows
@@ -223,6 +224,7 @@ paths:
                   items: {$ref: '#/components/schemas/Cells'}
                   description: Each has the entity column, event_time and any inputs.
                 encoded_labels: {type: string, contentEncoding: base64, description: The same in the binary row format.}
+                arrow_labels: {type: string, contentEncoding: base64, description: 'The same as an Arrow stream of one batch, with the types that writes take.'}
       responses:
         '200':
           description: An Arrow stream with one row for each label, in order.

@@ -10,6 +10,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.server.http.ArrowBody;
 import dev.furrow.server.http.Request;
 import java.util.BitSet;
 import java.util.List;

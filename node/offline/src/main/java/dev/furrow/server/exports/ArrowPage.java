@@ -2,99 +2,138 @@ package dev.furrow.server.exports;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.furrow.core.Bytes;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import dev.furrow.server.training.ArrowLayout;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
-import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.BigIntVector;
-import org.apache.arrow.vector.BitVector;
-import org.apache.arrow.vector.DecimalVector;
-import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.Float8Vector;
-import org.apache.arrow.vector.TimeStampVector;
-import org.apache.arrow.vector.VarCharVector;
-import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** Rows of typed columns, as an Arrow IPC stream of one batch. */
-final class ArrowPage implements AutoCloseable {
+/** Rows of typed columns, as an Arrow IPC stream of one batch. Cells are added row by row. */
+final class ArrowPage {
   private static final int DECIMAL_DIGITS = 38;
 
-  private final BufferAllocator memory = new RootAllocator();
-  private final VectorSchemaRoot batch;
-  private final FieldVector[] vectors;
+  private final Column[] columns;
   private int rows;
-  private int column;
-  private long bytes;
+  private int next;
+  private long textBytes;
 
-  ArrowPage(List<Field> columns) {
-    vectors =
-        columns.stream()
-            .map(
-                one ->
-                    org.apache.arrow.vector.types.pojo.Field.nullable(
-                            one.name(), typeOf(one.type()))
-                        .createVector(memory))
-            .toArray(FieldVector[]::new);
-    batch = VectorSchemaRoot.of(vectors);
+  ArrowPage(List<Field> fields) {
+    columns = fields.stream().map(Column::new).toArray(Column[]::new);
   }
 
-  private static ArrowType typeOf(FieldType type) {
-    return switch (type.kind()) {
-      case STRING -> new ArrowType.Utf8();
-      case LONG -> new ArrowType.Int(Long.SIZE, true);
-      case DOUBLE -> new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE);
-      case BOOLEAN -> new ArrowType.Bool();
-      case TIMESTAMP -> new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC");
-      case DECIMAL -> new ArrowType.Decimal(DECIMAL_DIGITS, type.scale(), 2 * Long.SIZE);
-    };
-  }
-
-  /** Sets the next cell, row by row, to null, a String, or a Long in its type's encoding. */
+  /** Null, a String, or a Long in its type's encoding. */
   void add(@Nullable Object value) {
-    bytes += 2 * Long.BYTES;
-    if (value instanceof String text) {
-      byte[] utf8 = text.getBytes(UTF_8);
-      ((VarCharVector) vectors[column]).setSafe(rows, utf8);
-      bytes += utf8.length;
-    } else if (value instanceof Long bits) {
-      switch (vectors[column]) {
-        case BigIntVector longs -> longs.setSafe(rows, bits);
-        case TimeStampVector times -> times.setSafe(rows, bits);
-        case DecimalVector decimals -> decimals.setSafe(rows, bits);
-        case Float8Vector doubles -> doubles.setSafe(rows, Double.longBitsToDouble(bits));
-        default -> ((BitVector) vectors[column]).setSafe(rows, bits.intValue());
-      }
+    if (value instanceof Long bits) {
+      addBits(bits);
+    } else if (value instanceof String text) {
+      addText(text.getBytes(UTF_8));
+    } else {
+      columns[next].nulls.set(rows);
+      addBits(columns[next].texts.size());
     }
-    if (++column == vectors.length) {
-      column = 0;
+  }
+
+  void addText(byte[] utf8) {
+    Bytes.Writer texts = columns[next].texts.raw(utf8, 0, utf8.length);
+    textBytes += utf8.length;
+    addBits(texts.size());
+  }
+
+  void addBits(long bits) {
+    columns[next].cells.add(bits);
+    if (++next == columns.length) {
+      next = 0;
       rows++;
     }
   }
 
-  byte[] stream() {
-    assert column == 0 : "a row is unfinished";
-    batch.setRowCount(rows);
-    ByteArrayOutputStream out = new ByteArrayOutputStream(Math.toIntExact(bytes));
-    try (ArrowStreamWriter writer = new ArrowStreamWriter(batch, null, out)) {
-      writer.writeBatch();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return out.toByteArray();
+  long bytes() {
+    return textBytes + (long) Long.BYTES * rows * columns.length;
   }
 
-  @Override
-  public void close() {
-    batch.close();
-    memory.close();
+  byte[] stream() {
+    assert next == 0 : "a row is unfinished";
+    ArrowLayout layout = new ArrowLayout(rows);
+    List<Column> all = List.of(columns);
+    all.forEach(column -> column.layOut(layout));
+    return layout.stream(
+        new Schema(all.stream().map(Column::described).toList()),
+        (_, places) -> all.forEach(column -> column.fill(places)));
+  }
+
+  private final class Column {
+    final Field field;
+    final BitSet nulls = new BitSet();
+
+    /** For a text, where it ends. */
+    final LongArrayList cells = new LongArrayList();
+
+    final Bytes.Writer texts = new Bytes.Writer();
+
+    Column(Field field) {
+      this.field = field;
+    }
+
+    org.apache.arrow.vector.types.pojo.Field described() {
+      FieldType type = field.type();
+      return org.apache.arrow.vector.types.pojo.Field.nullable(
+          field.name(),
+          switch (type.kind()) {
+            case STRING -> new ArrowType.Utf8();
+            case LONG -> new ArrowType.Int(Long.SIZE, true);
+            case DOUBLE -> new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE);
+            case BOOLEAN -> new ArrowType.Bool();
+            case TIMESTAMP -> new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC");
+            case DECIMAL -> new ArrowType.Decimal(DECIMAL_DIGITS, type.scale(), 2 * Long.SIZE);
+          });
+    }
+
+    void layOut(ArrowLayout layout) {
+      int absent = nulls.cardinality();
+      long bitmap = Math.ceilDiv(rows, Byte.SIZE);
+      switch (field.type().kind()) {
+        case STRING -> layout.addColumn(absent, bitmap, (rows + 1L) * Integer.BYTES, texts.size());
+        case BOOLEAN -> layout.addColumn(absent, bitmap, bitmap);
+        case DECIMAL -> layout.addColumn(absent, bitmap, 2L * Long.BYTES * rows);
+        case LONG, DOUBLE, TIMESTAMP -> layout.addColumn(absent, bitmap, (long) Long.BYTES * rows);
+      }
+    }
+
+    void fill(Iterator<ByteBuffer> places) {
+      BitSet present = new BitSet();
+      present.set(0, rows);
+      present.andNot(nulls);
+      places.next().put(present.toByteArray());
+      ByteBuffer values = places.next();
+      long[] words = cells.elements();
+      switch (field.type().kind()) {
+        case STRING -> {
+          for (int row = 0; row < rows; row++) {
+            values.putInt((row + 1) * Integer.BYTES, (int) words[row]);
+          }
+          places.next().put(texts.toArray());
+        }
+        case BOOLEAN -> {
+          for (int row = 0; row < rows; row++) {
+            values.put(row >> 3, (byte) (values.get(row >> 3) | words[row] << (row & 7)));
+          }
+        }
+        case DECIMAL -> {
+          for (int row = 0; row < rows; row++) {
+            values.putLong(words[row]).putLong(words[row] >> 63);
+          }
+        }
+        case LONG, DOUBLE, TIMESTAMP -> values.asLongBuffer().put(words, 0, rows);
+      }
+    }
   }
 }

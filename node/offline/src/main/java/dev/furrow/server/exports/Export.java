@@ -48,6 +48,12 @@ record Export(
 
   /** Null for the decisions. A source of that name goes first. */
   @Nullable Table tableIn(Catalog catalog) {
+    if (catalog.findTable(target) == null
+        && catalog.views().stream().anyMatch(view -> view.id().toString().equals(target))) {
+      throw FurrowException.badInput(
+          target
+              + " stores no rows; export what it reads, or build a training set of its features");
+    }
     return target.equals(DECISIONS) ? catalog.findTable(target) : catalog.table(target);
   }
 

@@ -11,7 +11,6 @@ import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.Bytes;
-import dev.furrow.core.CompositeKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
@@ -22,7 +21,6 @@ import dev.furrow.core.Micros;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.audit.DecisionRoutes;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
@@ -47,7 +45,6 @@ import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Instants;
 import dev.furrow.server.training.ArrowRows;
 import dev.furrow.store.Lifetime;
-import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
@@ -257,68 +254,64 @@ public final class ExportRoutes implements RouteGroup {
     Ask ask = Json.read(body, Ask.class);
     FairPool threads = workers.background();
     Catalog catalog = timeline.catalog();
+    Export export = ask.export();
+    List<Field> columns = columns(export, catalog, ask.fields());
+    PageReader.Page page =
+        export.tableIn(catalog) instanceof Table table
+            ? new TablePage(table.schema(), columns, ask.fields(), export.versions())
+            : new PageReader.WholeRows();
     return threads
         .run(
             ticket,
             () -> {
-              Instants.requireAnswerable(timeline, ask.export().asOf());
-              return new PageReader(
-                  store,
-                  catalog,
-                  ask.export(),
-                  ask.cursor(),
-                  timeline.shardMap().rangeOf(shard).last());
+              Instants.requireAnswerable(timeline, export.asOf());
+              long last = timeline.shardMap().rangeOf(shard).last();
+              return new PageReader(store, catalog, export, ask.cursor(), last, page);
             })
         .thenCompose(
             reader ->
-                threads
-                    .runInSlices(ticket, reader.entityCount(), reader::read)
-                    .thenCompose(_ -> threads.run(ticket, () -> answer(ask, catalog, reader))));
+                fill(reader, ticket)
+                    .thenCompose(
+                        _ -> threads.run(ticket, () -> answer(ask, catalog, reader, page))));
   }
 
-  private byte[] answer(Ask ask, Catalog catalog, PageReader reader) {
+  private CompletableFuture<Void> fill(PageReader reader, Ticket ticket) {
+    FairPool threads = workers.background();
+    return threads
+        .run(ticket, reader::listMore)
+        .thenCompose(
+            listed ->
+                listed == 0
+                    ? CompletableFuture.completedFuture(null)
+                    : threads
+                        .runInSlices(ticket, listed, reader::read)
+                        .thenCompose(_ -> fill(reader, ticket)));
+  }
+
+  private byte[] answer(Ask ask, Catalog catalog, PageReader reader, PageReader.Page page) {
     Export export = ask.export();
     // A purge may have followed a newer horizon while the rows were read.
     if (!export.rangeIn(timeline.catalog()).equals(export.rangeIn(catalog))) {
       throw FurrowException.unavailable("the table's retention has just moved on");
     }
-    try (ArrowPage page = new ArrowPage(columns(export, catalog, ask.fields()))) {
-      if (export.tableIn(catalog) instanceof Table table) {
-        Grant grant =
-            new Grant(
-                ask.recipient(),
-                Way.EXPORT,
-                Restrictions.onRows(catalog, List.of(table)),
-                export.asOf());
-        disclosures.recordAll(
-            grant, reader.rows().stream().map(one -> one.row().entity()).distinct());
-        addRows(page, table.schema(), ask, reader.rows());
-      } else {
-        addDecisions(page, ask.recipient(), reader.rows());
-      }
-      String next = reader.next() instanceof ExportCursor cursor ? cursor.encode() : "";
-      return new Bytes.Writer().string(next).sized(page.stream()).toArray();
+    byte[] stream;
+    if (page instanceof TablePage rows) {
+      Table table = requireNonNull(export.tableIn(catalog));
+      Restrictions restrictions = Restrictions.onRows(catalog, List.of(table));
+      disclosures.recordAll(
+          new Grant(ask.recipient(), Way.EXPORT, restrictions, export.asOf()),
+          rows.entities().stream());
+      stream = rows.stream();
+    } else {
+      ArrowPage shown = new ArrowPage(columns(export, catalog, ask.fields()));
+      addDecisions(shown, ask.recipient(), ((PageReader.WholeRows) page).all);
+      stream = shown.stream();
     }
-  }
-
-  private static void addRows(ArrowPage page, TableSchema schema, Ask ask, List<Lifetime> rows) {
-    int keyParts = schema.keyColumns().size();
-    int fields = ask.fields() - keyParts - (schema.hasIds() ? 2 : 1);
-    for (Lifetime one : rows) {
-      RowVersion row = one.row();
-      CompositeKey.partsOf(row.entity(), keyParts).forEach(part -> page.add(part.text()));
-      if (schema.hasIds()) {
-        page.add(row.id().toString());
-      }
-      page.add(row.eventTime());
-      for (int field = 0; field < fields; field++) {
-        page.add(row.value(field));
-      }
-      page.add(one.from());
-      if (ask.export().versions()) {
-        page.add(one.until() == Times.NEVER ? null : one.until());
-      }
-    }
+    String next = reader.next() instanceof ExportCursor cursor ? cursor.encode() : "";
+    return new Bytes.Writer(stream.length + next.length() + 16)
+        .string(next)
+        .sized(stream)
+        .toArray();
   }
 
   private void addDecisions(ArrowPage page, Actor recipient, List<Lifetime> rows) {

@@ -26,8 +26,23 @@ final class PageReader {
   /** A page ends with the row that takes it past this. */
   static final long BYTES = 4 << 20;
 
+  /** Of a row that is held as objects. */
   private static final int BYTES_PER_CELL = 32;
-  private static final int LISTED = 4_096;
+
+  // How many entities are listed at first, and at most.
+  private static final int FIRST_LISTED = 64;
+  private static final int MOST_LISTED = 4_096;
+
+  /** So that a page comes soon, however few of them have rows to give. */
+  private static final int MOST_ENTITIES = 1 << 16;
+
+  /** Where the rows go. */
+  interface Page {
+    /** The list is not empty, and is used again. */
+    void add(EntityKey entity, List<Lifetime> rows);
+
+    long bytes();
+  }
 
   /** Hashes are unsigned, and the keys that share one may be listed in any order. */
   private static final Comparator<EntityKey> ORDER =
@@ -45,19 +60,32 @@ final class PageReader {
   /** Whether each entity also has the row that stood at the retention's horizon. */
   private final boolean carries;
 
-  private final List<Lifetime> rows = new ArrayList<>();
-  private final List<EntityKey> entities;
+  private final Page page;
   private final long shardsLast;
   private final ExportCursor start;
-  private long bytes;
+  private List<EntityKey> entities = List.of();
+  private int listedSoFar;
+
+  /** The last hash that has been listed, once any has. */
+  private long listedThrough;
+
   private @Nullable ExportCursor stop;
 
-  // Of the entity that is being read: its last event time so far, and how many rows that has had.
+  // Of the entity that is being read: its rows, their size, its last event time so far, and how
+  // many rows that has had.
+  private final List<Lifetime> rows = new ArrayList<>();
+  private long bytes;
   private long time;
   private long atTime;
 
   PageReader(
-      ShardStore store, Catalog catalog, Export export, ExportCursor start, long shardsLast) {
+      ShardStore store,
+      Catalog catalog,
+      Export export,
+      ExportCursor start,
+      long shardsLast,
+      Page page) {
+    this.page = page;
     this.store = store;
     this.export = export;
     this.start = start;
@@ -73,12 +101,24 @@ final class PageReader {
             && table.kind() != Table.Kind.SOURCE
             && export.from() == Times.NEVER
             && range.from() != Times.BEGINNING;
-    TimeRange listed = carries ? new TimeRange(Times.BEGINNING, range.to()) : range;
-    entities =
-        store.entities(tableId, listed, start.first(), LISTED).stream().sorted(ORDER).toList();
   }
 
-  int entityCount() {
+  /** Lists about as many more entities as the page has room for, and returns how many. */
+  int listMore() {
+    if (listedSoFar > 0
+        && (stop != null || listedThrough == shardsLast || listedSoFar >= MOST_ENTITIES)) {
+      return 0;
+    }
+    long room = listedSoFar * (BYTES - page.bytes()) / Math.max(1, page.bytes());
+    int wanted = Math.clamp(room, FIRST_LISTED, MOST_LISTED);
+    TimeRange times = carries ? new TimeRange(Times.BEGINNING, range.to()) : range;
+    long first = listedSoFar == 0 ? start.first() : listedThrough + 1;
+    entities = store.entities(tableId, times, first, wanted).stream().sorted(ORDER).toList();
+    listedSoFar += entities.size();
+    listedThrough =
+        entities.size() >= wanted && Long.compareUnsigned(entities.getLast().hash(), shardsLast) < 0
+            ? entities.getLast().hash()
+            : shardsLast;
     return entities.size();
   }
 
@@ -89,7 +129,8 @@ final class PageReader {
     if (stop != null || order < 0 || Long.compareUnsigned(entity.hash(), shardsLast) > 0) {
       return;
     }
-    int before = rows.size();
+    rows.clear();
+    bytes = page.bytes();
     try {
       long first = firstTimeOf(entity);
       long from = order == 0 ? Math.max(first, start.time()) : first;
@@ -110,7 +151,10 @@ final class PageReader {
       store.erased(tableId).requireKept(entity, export.asOf());
     } catch (FurrowException e) {
       e.rethrowUnless(ErrorCode.GONE);
-      rows.subList(before, rows.size()).clear();
+      rows.clear();
+    }
+    if (!rows.isEmpty()) {
+      page.add(entity, rows);
     }
   }
 
@@ -148,10 +192,7 @@ final class PageReader {
 
   private boolean add(Lifetime one) {
     rows.add(one);
-    bytes += rowBytes;
-    for (Object value : one.row().values()) {
-      bytes += value instanceof String text ? text.length() : 0;
-    }
+    bytes += rowBytes + textLength(one.row());
     if (bytes >= BYTES) {
       EntityKey entity = one.row().entity();
       stop = new ExportCursor(entity.hash(), start.last(), entity, time, atTime);
@@ -159,8 +200,32 @@ final class PageReader {
     return stop == null;
   }
 
-  List<Lifetime> rows() {
-    return rows;
+  private static long textLength(RowVersion row) {
+    long length = 0;
+    List<@Nullable Object> values = row.values();
+    for (int field = 0; field < values.size(); field++) {
+      length += values.get(field) instanceof String text ? text.length() : 0;
+    }
+    return length;
+  }
+
+  /** Keeps the rows as they are. */
+  static final class WholeRows implements Page {
+    final List<Lifetime> all = new ArrayList<>();
+    private long bytes;
+
+    @Override
+    public void add(EntityKey entity, List<Lifetime> rows) {
+      all.addAll(rows);
+      for (Lifetime one : rows) {
+        bytes += BYTES_PER_CELL * (one.row().values().size() + 4L) + textLength(one.row());
+      }
+    }
+
+    @Override
+    public long bytes() {
+      return bytes;
+    }
   }
 
   /** Null once the cursor's whole range is read. */
@@ -168,10 +233,8 @@ final class PageReader {
     if (stop != null) {
       return stop;
     }
-    long read =
-        entities.size() >= LISTED && Long.compareUnsigned(entities.getLast().hash(), shardsLast) < 0
-            ? entities.getLast().hash()
-            : shardsLast;
-    return read == start.last() ? null : ExportCursor.from(read + 1, start.last());
+    return listedThrough == start.last()
+        ? null
+        : ExportCursor.from(listedThrough + 1, start.last());
   }
 }

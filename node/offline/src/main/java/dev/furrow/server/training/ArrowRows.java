@@ -5,15 +5,9 @@ import static dev.furrow.core.TrainingColumns.GONE;
 import static dev.furrow.core.TrainingColumns.SIMULATED;
 import static dev.furrow.core.TrainingColumns.STALE;
 
-import com.google.flatbuffers.FlatBufferBuilder;
 import dev.furrow.core.ScoreColumns;
 import dev.furrow.core.Times;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -21,34 +15,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import org.apache.arrow.flatbuf.MessageHeader;
-import org.apache.arrow.flatbuf.RecordBatch;
-import org.apache.arrow.vector.ipc.WriteChannel;
-import org.apache.arrow.vector.ipc.message.ArrowBuffer;
-import org.apache.arrow.vector.ipc.message.ArrowFieldNode;
-import org.apache.arrow.vector.ipc.message.FBSerializables;
-import org.apache.arrow.vector.ipc.message.IpcOption;
-import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.Types.MinorType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 
-/**
- * Turns evaluated rows into an Arrow IPC stream of one batch. Arrow's library writes the metadata,
- * and the values go straight to their places: by way of its vectors, each is copied four times.
- */
+/** Turns evaluated rows into an Arrow IPC stream of one batch. */
 public final class ArrowRows {
   public static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
 
   private final TrainingRows rows;
   private final int width;
   private final Map<String, IntPredicate> flags = new LinkedHashMap<>();
-  private final List<ArrowFieldNode> nodes = new ArrayList<>();
-
-  /** Of each column, its validity and its values, or for a text its offsets and its bytes. */
-  private final List<ArrowBuffer> buffers = new ArrayList<>();
-
-  private long bodyLength;
+  private final ArrowLayout layout;
 
   private ArrowRows(TrainingRows rows, int width, boolean marksUnknown) {
     flags.put(STALE, rows::isStale);
@@ -59,39 +37,26 @@ public final class ArrowRows {
     }
     this.rows = rows;
     this.width = width;
+    layout = new ArrowLayout(rows.size());
     long bitmap = Math.ceilDiv(rows.size(), Byte.SIZE);
     long numbers = (long) rows.size() * Long.BYTES;
     int[] nulls = new int[width];
     rows.forEachNull((_, column) -> nulls[column]++);
     for (int column = 0; column < width; column++) {
       if (rows.type(column) == ColumnType.STRING) {
-        addColumn(nulls[column], bitmap, (rows.size() + 1L) * Integer.BYTES, textBytes(column));
+        layout.addColumn(
+            nulls[column], bitmap, (rows.size() + 1L) * Integer.BYTES, textBytes(column));
       } else {
-        addColumn(nulls[column], bitmap, numbers);
+        layout.addColumn(nulls[column], bitmap, numbers);
       }
     }
-    addColumn(0, 0, numbers);
-    flags.forEach((_, _) -> addColumn(0, 0, bitmap));
+    layout.addColumn(0, 0, numbers);
+    flags.forEach((_, _) -> layout.addColumn(0, 0, bitmap));
   }
 
   static byte[] encode(Recipe recipe, TrainingRows rows, boolean marksUnknown) {
     ArrowRows batch = new ArrowRows(rows, recipe.columns().size(), marksUnknown);
-    byte[] head = batch.head(batch.schema(recipe));
-    ByteBuffer stream =
-        ByteBuffer.allocate(Math.toIntExact(head.length + batch.bodyLength + Long.BYTES));
-    batch.fill(stream.put(head).slice(), stream.array());
-    // The stream ends with a message of no length.
-    return stream
-        .putInt(stream.capacity() - Long.BYTES, MessageSerializer.IPC_CONTINUATION_TOKEN)
-        .array();
-  }
-
-  private void addColumn(int nulls, long... lengths) {
-    nodes.add(new ArrowFieldNode(rows.size(), nulls));
-    for (long length : lengths) {
-      buffers.add(new ArrowBuffer(bodyLength, length));
-      bodyLength += Math.ceilDiv(length, Long.BYTES) * Long.BYTES;
-    }
+    return batch.layout.stream(batch.schema(recipe), batch::fill);
   }
 
   private long textBytes(int column) {
@@ -102,34 +67,7 @@ public final class ArrowRows {
     return bytes;
   }
 
-  /** The schema, and the batch up to its body. */
-  private byte[] head(Schema schema) {
-    FlatBufferBuilder builder = new FlatBufferBuilder();
-    RecordBatch.startNodesVector(builder, nodes.size());
-    int nodesAt = FBSerializables.writeAllStructsToVector(builder, nodes);
-    RecordBatch.startBuffersVector(builder, buffers.size());
-    int buffersAt = FBSerializables.writeAllStructsToVector(builder, buffers);
-    int batchAt = RecordBatch.createRecordBatch(builder, rows.size(), nodesAt, buffersAt, 0, 0);
-    ByteBuffer message =
-        MessageSerializer.serializeMessage(
-            builder, MessageHeader.RecordBatch, batchAt, bodyLength, IpcOption.DEFAULT);
-    ByteArrayOutputStream head = new ByteArrayOutputStream();
-    try (WriteChannel out = new WriteChannel(Channels.newChannel(head))) {
-      MessageSerializer.serialize(out, schema);
-      MessageSerializer.writeMessageBuffer(out, message.remaining(), message, IpcOption.DEFAULT);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return head.toByteArray();
-  }
-
-  private void fill(ByteBuffer body, byte[] bytes) {
-    Iterator<ByteBuffer> places =
-        buffers.stream()
-            .map(buffer -> body.slice((int) buffer.getOffset(), (int) buffer.getSize()))
-            .map(place -> place.order(ByteOrder.LITTLE_ENDIAN))
-            .iterator();
-
+  private void fill(byte[] bytes, Iterator<ByteBuffer> places) {
     int[] validities = new int[width];
     int[] numbers = new int[width];
     for (int column = 0; column < width; column++) {

@@ -10,6 +10,7 @@ import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.features.Plan;
+import dev.furrow.server.http.ArrowBody;
 import dev.furrow.server.http.Bodies;
 import dev.furrow.server.serving.Gatherer;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Reads the labels of a request, which come as JSON rows or as an encoded batch. */
+/** Reads the labels of a request, which come as JSON rows, an encoded batch or Arrow. */
 public final class Labels {
   private Labels() {}
 
@@ -57,11 +58,25 @@ public final class Labels {
     JsonNode labels = Bodies.required(json, "labels");
     for (Field field : schema.fields()) {
       if (!labels.valueStream().allMatch(label -> label.has(field.name()))) {
-        throw FurrowException.badInput(
-            "every label needs the field " + field.name() + ", if only as null");
+        throw lacking(field);
       }
     }
     return new JsonRows(RowReader.forLabels(schema, keyFields))
         .readAll(labels.isArray() ? labels : List.of(labels));
+  }
+
+  static RowBatch readArrow(TableSchema schema, List<String> keyFields, byte[] stream) {
+    ArrowBody labels = ArrowBody.of(stream);
+    for (Field field : schema.fields()) {
+      if (!labels.names().contains(field.name())) {
+        throw lacking(field);
+      }
+    }
+    return new JsonRows(RowReader.forLabels(schema, keyFields)).readAll(labels, _ -> {});
+  }
+
+  private static FurrowException lacking(Field field) {
+    return FurrowException.badInput(
+        "every label needs the field " + field.name() + ", if only as null");
   }
 }

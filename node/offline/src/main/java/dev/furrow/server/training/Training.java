@@ -1,6 +1,5 @@
 package dev.furrow.server.training;
 
-import dev.furrow.features.Sweep;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.furrow.catalog.Catalog;
@@ -21,6 +20,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.features.Evaluator;
 import dev.furrow.features.Inputs;
 import dev.furrow.features.Plan;
+import dev.furrow.features.Sweep;
 import dev.furrow.features.Values;
 import dev.furrow.server.models.Feeds;
 import dev.furrow.server.node.Rerouting;
@@ -29,6 +29,7 @@ import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.FairPool;
 import dev.furrow.server.scheduling.Ticket;
+import dev.furrow.server.serving.DraftViews;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
 import dev.furrow.server.serving.Instants;
@@ -66,6 +67,9 @@ public final class Training {
 
   private record Compiled(Plan plan, Feeds feeds) {}
 
+  private record Drafted(Catalog applied, DraftViews draft, Catalog whole) {}
+
+  private volatile @Nullable Drafted drafted;
   private final Timeline timeline;
   private final Workers workers;
   private final Evaluators evaluators;
@@ -96,8 +100,21 @@ public final class Training {
   }
 
   /** The newest, with the recipe's draft. */
+  @SuppressWarnings("ReferenceEquality")
   Catalog catalog(Recipe recipe) {
-    return recipe.draft().over(timeline.catalog());
+    Catalog applied = timeline.catalog();
+    if (recipe.draft().views().isEmpty()) {
+      return applied;
+    }
+    // A plan keeps what it has worked out for one catalog only, so a draft's shards share theirs.
+    Drafted last = drafted;
+    if (last == null
+        || last.applied != applied
+        || !last.draft.digest().equals(recipe.draft().digest())) {
+      last = new Drafted(applied, recipe.draft(), recipe.draft().over(applied));
+      drafted = last;
+    }
+    return last.whole;
   }
 
   public Plan plan(Recipe recipe) {
@@ -276,7 +293,8 @@ public final class Training {
       Values values =
           recipe.hindsight()
               ? evaluator.read(features.plan(), catalog, store, entity, time, snapshot, inputs)
-              : evaluator.train(features.plan(), catalog, store, entity, time, time, snapshot, inputs, sweep);
+              : evaluator.train(
+                  features.plan(), catalog, store, entity, time, time, snapshot, inputs, sweep);
       int unavailable = values.firstNotAvailable();
       if (unavailable >= 0) {
         FeatureRef ref = recipe.refs().get(unavailable);

@@ -64,7 +64,8 @@ public final class TrainingRoutes implements RouteGroup {
       @Micros long snapshot,
       boolean hindsight,
       @Nullable JsonNode labels,
-      byte @Nullable [] encodedLabels) {}
+      byte @Nullable [] encodedLabels,
+      byte @Nullable [] arrowLabels) {}
 
   private record Column(String name, String feature, ColumnType type) {}
 
@@ -72,6 +73,7 @@ public final class TrainingRoutes implements RouteGroup {
    * @param entities the columns with the keys of the other entity types
    * @param inputs the fields that a label needs, which end with those columns
    * @param marksUnknown whether the rows end with a column for keys that no table has
+   * @param takesArrow whether every node reads labels as Arrow
    */
   private record Outline(
       @Micros long snapshot,
@@ -80,7 +82,8 @@ public final class TrainingRoutes implements RouteGroup {
       List<Field> inputs,
       List<Column> columns,
       int maxRows,
-      boolean marksUnknown) {}
+      boolean marksUnknown,
+      boolean takesArrow) {}
 
   private final Timeline timeline;
   private final LargeBodies largeBodies;
@@ -142,7 +145,8 @@ public final class TrainingRoutes implements RouteGroup {
         plan.labelFields(),
         columns,
         training.advisedRows(recipe),
-        marksUnknown(recipe));
+        marksUnknown(recipe),
+        timeline.catalog().cluster().level().isAtLeast(Level.V0_6));
   }
 
   /** By the snapshot, so that every node gives a set the same columns, also when it is rebuilt. */
@@ -258,7 +262,9 @@ public final class TrainingRoutes implements RouteGroup {
             "labels",
             recipe.entityColumn(training.catalog(recipe)),
             training.plan(recipe).labelFields());
-    return Labels.read(
-        schema, training.plan(recipe).otherTypes(), order.labels(), order.encodedLabels());
+    List<String> keyFields = training.plan(recipe).otherTypes();
+    return order.arrowLabels() instanceof byte[] stream
+        ? Labels.readArrow(schema, keyFields, stream)
+        : Labels.read(schema, keyFields, order.labels(), order.encodedLabels());
   }
 }

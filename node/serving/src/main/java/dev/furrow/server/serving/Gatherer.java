@@ -1,7 +1,5 @@
 package dev.furrow.server.serving;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.stream.IntStream;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.models.Staleness;
@@ -32,6 +30,7 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.furrow.server.serving;
 
-import dev.furrow.features.Sweep;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Staleness;
@@ -13,6 +12,7 @@ import dev.furrow.features.Evaluator;
 import dev.furrow.features.Gathered;
 import dev.furrow.features.Inputs;
 import dev.furrow.features.PlanPart;
+import dev.furrow.features.Sweep;
 import dev.furrow.features.Values;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.models.Feeds;
@@ -270,7 +270,15 @@ final class PartReader {
     FedPlan compiled = compile(timeline.catalog(), part.spec(), DraftViews.NONE);
     Order order = new Order(Kind.LIVE, lookup.asOf());
     return new Answer(
-        evaluate(evaluators.ofWorker(), timeline.catalog(), compiled, store, order, lookup, null, null)
+        evaluate(
+                evaluators.ofWorker(),
+                timeline.catalog(),
+                compiled,
+                store,
+                order,
+                lookup,
+                null,
+                null)
             .values(),
         compiled.feeds().lag(timeline.catalog(), store, null, lookup.asOf()),
         0);
@@ -385,7 +393,7 @@ final class PartReader {
       Order order,
       Lookup lookup,
       Feeds.@Nullable Lag knownLag,
-@Nullable Sweep sweep) {
+      @Nullable Sweep sweep) {
     long began = System.nanoTime();
     EntityKey key = lookup.key();
     long asOf = lookup.asOf();
@@ -399,7 +407,8 @@ final class PartReader {
                 lookup.eventTime(),
                 asOf,
                 order.instant(),
-                Inputs.NONE, sweep)
+                Inputs.NONE,
+                sweep)
             : evaluator.read(
                 part.plan(), catalog, store, key, lookup.eventTime(), asOf, Inputs.NONE);
     Feeds.Lag lag =

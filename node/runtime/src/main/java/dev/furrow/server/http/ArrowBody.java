@@ -1,4 +1,4 @@
-package dev.furrow.server.ingest;
+package dev.furrow.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -46,8 +46,8 @@ import org.jspecify.annotations.Nullable;
  * An Arrow IPC stream of one batch, read where it lies. Arrow's own reader allocates whatever a
  * length in the stream asks for, before it looks whether the bytes are there.
  */
-final class ArrowBody implements ColumnValues {
-  static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
+public final class ArrowBody implements ColumnValues {
+  public static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
 
   private static final int CONTINUATION = -1;
   private static final int MAX_COLUMNS = 10_000;
@@ -70,7 +70,7 @@ final class ArrowBody implements ColumnValues {
   private long textBytes;
 
   /** Throws BAD_INPUT for a stream of any other shape. */
-  static ArrowBody of(byte[] bytes) {
+  public static ArrowBody of(byte[] bytes) {
     try {
       return new ArrowBody(bytes);
     } catch (IndexOutOfBoundsException
@@ -269,6 +269,10 @@ final class ArrowBody implements ColumnValues {
     }
     return (row, to) -> {
       bytes.limit(offsets.get(row + 1)).position(offsets.get(row));
+      if (bytes.remaining() <= RowReader.MAX_TEXT_BYTES && isAscii(bytes)) {
+        to.utf8(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+        return;
+      }
       int room = Math.min(bytes.remaining(), RowReader.MAX_TEXT_BYTES + 2);
       chars = chars.capacity() < room ? CharBuffer.allocate(2 * room) : chars.clear();
       if (utf8.reset().decode(bytes, chars, true).isError()) {
@@ -279,6 +283,14 @@ final class ArrowBody implements ColumnValues {
       }
       to.text(chars.array(), 0, chars.position());
     };
+  }
+
+  private static boolean isAscii(ByteBuffer text) {
+    int signs = 0;
+    for (int at = text.position(); at < text.limit(); at++) {
+      signs |= text.get(at);
+    }
+    return signs >= 0;
   }
 
   private static boolean isSet(ByteBuffer bits, int row) {
