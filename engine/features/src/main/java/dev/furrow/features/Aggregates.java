@@ -10,6 +10,7 @@ import dev.furrow.features.fold.FoldPlan;
 import dev.furrow.features.legacy.UpgradeRules;
 import dev.furrow.store.NulledKeys;
 import dev.furrow.store.Sight;
+import dev.furrow.store.Slice;
 import dev.furrow.store.StoreReader;
 import dev.furrow.store.Summary;
 import dev.furrow.store.SummaryRecord;
@@ -239,7 +240,11 @@ final class Aggregates {
     }
     for (int i = 0; i < slices && !metARow; i++) {
       // A block's rows before the start need not be visible.
-      metARow = reader.slice(i).isWhole() || reader.slice(i).block().minTime() >= of.start;
+      Slice slice = reader.slice(i);
+      metARow =
+          slice.isWhole()
+              || slice.block().minTime() >= of.start
+              || slice.block().time(slice.to() - 1) >= of.start;
     }
     fold.begin(of.scan.fold(), of.end);
     for (int i = slices - 1; i >= 0; i--) {

@@ -1,6 +1,5 @@
 package dev.furrow.features;
 
-import org.jspecify.annotations.Nullable;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.View;
@@ -12,6 +11,7 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes features, for reads, scoring, training and the gate alike. Keep one per thread.

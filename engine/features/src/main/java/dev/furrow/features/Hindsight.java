@@ -1,6 +1,5 @@
 package dev.furrow.features;
 
-import java.util.function.LongPredicate;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Level;
 import dev.furrow.store.Sight;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

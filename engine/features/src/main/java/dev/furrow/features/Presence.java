@@ -8,7 +8,9 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -16,40 +18,42 @@ import java.util.stream.Stream;
 record Presence(StoreReader reader, ShardStore store, EntityKey entity, Sight sight) {
   /** In any table of the plan's subject. A plan or a subject without tables misses nobody. */
   boolean inAnyTable(Plan plan, Catalog catalog) {
-    int[] own =
-        IntStream.concat(IntStream.of(plan.storedTableIds), IntStream.of(plan.sourceIds)).toArray();
-    if (own.length == 0 && !plan.hasParts()) {
+    // A table whose answer is gone matters only if no other has the entity.
+    List<FurrowException> gone = new ArrayList<>();
+    int[][] own = {plan.storedTableIds, plan.sourceIds};
+    for (int[] ids : own) {
+      for (int id : ids) {
+        if (in(catalog.table(id), gone)) {
+          return true;
+        }
+      }
+    }
+    if (own[0].length + own[1].length == 0 && !plan.hasParts()) {
       return true;
     }
     List<Table> all =
         catalog.tables().stream()
             .filter(table -> table.schema().entityColumn().equals(plan.subject()))
             .toList();
-    Stream<Table> others =
-        all.stream().filter(table -> IntStream.of(own).noneMatch(id -> id == table.id()));
-    return all.isEmpty()
-        || inAny(Stream.concat(IntStream.of(own).mapToObj(catalog::table), others).toList());
-  }
-
-  /** A table whose answer is gone matters only if no other has the entity. */
-  private boolean inAny(List<Table> tables) {
-    FurrowException gone = null;
-    for (Table table : tables) {
-      try {
-        if (in(table)) {
-          return true;
-        }
-      } catch (FurrowException e) {
-        if (e.code() != ErrorCode.GONE) {
-          throw e;
-        }
-        gone = e;
-      }
+    Predicate<Table> isOther =
+        table -> Stream.of(own).flatMapToInt(IntStream::of).noneMatch(id -> id == table.id());
+    if (all.isEmpty() || all.stream().filter(isOther).anyMatch(table -> in(table, gone))) {
+      return true;
     }
-    if (gone != null) {
-      throw gone;
+    if (!gone.isEmpty()) {
+      throw gone.getLast();
     }
     return false;
+  }
+
+  private boolean in(Table table, List<FurrowException> gone) {
+    try {
+      return in(table);
+    } catch (FurrowException e) {
+      e.rethrowUnless(ErrorCode.GONE);
+      gone.add(e);
+      return false;
+    }
   }
 
   private boolean in(Table table) {

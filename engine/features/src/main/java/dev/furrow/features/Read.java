@@ -1,10 +1,10 @@
 package dev.furrow.features;
 
-import org.jspecify.annotations.Nullable;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.store.ShardStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entity's features at an event time.
@@ -13,19 +13,32 @@ import dev.furrow.store.ShardStore;
  * @param sweep the series of training rows that it is one of
  */
 public record Read(
-    Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time, long erasedAt, @Nullable Sweep sweep) {
+    Plan plan,
+    Catalog catalog,
+    ShardStore store,
+    EntityKey entity,
+    long time,
+    long erasedAt,
+    @Nullable Sweep sweep) {
   Read(Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time) {
     this(plan, catalog, store, entity, time, null);
   }
 
-  Read(Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long time, @Nullable Sweep sweep) {
+  Read(
+      Plan plan,
+      Catalog catalog,
+      ShardStore store,
+      EntityKey entity,
+      long time,
+      @Nullable Sweep sweep) {
     this(
         plan,
         catalog,
         store,
         entity,
         time,
-        catalog.erasures().of(plan.ownKey).erasedAt(entity, Times.NEVER), sweep);
+        catalog.erasures().of(plan.ownKey).erasedAt(entity, Times.NEVER),
+        sweep);
   }
 
   Read by(Plan edition) {

@@ -160,7 +160,13 @@ public final class Sweep {
 
   /** Notes how long it took to fold the slices that a reader has just found. */
   void noteFolded(
-      StoreReader reader, int slices, Plan.Scan scan, long end, Read read, Sight sight, long nanos) {
+      StoreReader reader,
+      int slices,
+      Plan.Scan scan,
+      long end,
+      Read read,
+      Sight sight,
+      long nanos) {
     long rows = 0;
     long oldest = end;
     for (int i = 0; i < slices; i++) {

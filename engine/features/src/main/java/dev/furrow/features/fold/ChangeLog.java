@@ -1,11 +1,11 @@
 package dev.furrow.features.fold;
 
-import dev.furrow.store.block.RowCopy;
-import java.util.ArrayList;
-import java.util.List;
 import dev.furrow.core.Times;
+import dev.furrow.store.block.RowCopy;
 import dev.furrow.store.read.EntityEvents;
 import dev.furrow.store.read.EntityEvents.Change;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;

@@ -104,7 +104,7 @@ public final class Reader implements StoreReader {
     makeFinders();
   }
 
-  /** For a thread that reads an entity many times in a row. It keeps the views' bytes meanwhile. */
+  /** For a thread that reads an entity many times in a row. It keeps its bytes meanwhile. */
   public Reader staying() {
     stays = true;
     return this;
@@ -133,6 +133,13 @@ public final class Reader implements StoreReader {
     nulledKeys = new NulledKeyFinder(residentOnly);
     rejectMarks = new RejectMarkFinder(residentOnly);
     judgesHold = 0;
+  }
+
+  private void stayWith(EntityKey entity) {
+    if (stays) {
+      latest.stayWith(entity);
+      events.stayWith(entity);
+    }
   }
 
   private <T> T judging(T finder) {
@@ -179,12 +186,14 @@ public final class Reader implements StoreReader {
   @Override
   public int events(
       ShardStore store, int tableId, EntityKey entity, long from, long to, Sight sight) {
+    stayWith(entity);
     return events.find(((FolderStore) store).tableAt(tableId, sight), entity, from, to, sight);
   }
 
   @Override
   public @Nullable SummaryRecord summarised(
       ShardStore store, Summary summary, EntityKey entity, long from, long to, Sight sight) {
+    stayWith(entity);
     SummaryRun run = (SummaryRun) summary;
     return summarised.find(
         ((FolderStore) store).tableAt(run.tableId(), sight),
@@ -316,6 +325,7 @@ public final class Reader implements StoreReader {
   @Override
   public EntityEvents follow(ShardStore store, int tableId, EntityKey entity, Sight sight) {
     StoreTable table = ((FolderStore) store).tableAt(tableId, sight);
+    stayWith(entity);
     long rewrittenAt = keepsNulledKeys(store) ? store.purgeMark().ended() : Times.BEGINNING;
     return new EntityEvents(events, judging(changes), table, entity, sight, rewrittenAt);
   }
@@ -333,6 +343,7 @@ public final class Reader implements StoreReader {
         throw NulledKeys.gone();
       }
     }
+    stayWith(entity);
     long newest = events.newestTime(table, entity, sight);
     return newest < table.cutOffBefore()
         ? latest.expiry().hasEvent(table, entity, sight, onLongWork)
@@ -400,9 +411,7 @@ public final class Reader implements StoreReader {
       ShardStore store, int tableId, EntityKey entity, long eventTime, Sight sight) {
     StoreTable table = ((FolderStore) store).tableAt(tableId, sight);
     wasCached = false;
-    if (stays) {
-      latest.stayWith(entity);
-    }
+    stayWith(entity);
     if (!(cached() instanceof Cached own
         && table.edition(eventTime, sight) instanceof Edition edition
         && table.erased().erasedAt(entity, Times.NEVER) == Times.BEGINNING)) {

@@ -51,7 +51,7 @@ public final class BlockSlice implements Slice {
    * @return false if it is already clear that there are none
    */
   @SuppressWarnings("ReferenceEquality")
-  boolean select(BlockView source, long earliest, long toTime) {
+  boolean select(BlockView source, long earliest, long end) {
     // These are mostly the same as last time, and the collector charges for storing a reference.
     if (block != source) {
       block = source;
@@ -65,8 +65,12 @@ public final class BlockSlice implements Slice {
     }
     masked = false;
     long fromTime = visibility.firstKept(earliest);
+    long toTime = load == null ? end : Math.min(end, visibility.awaitedFrom(source));
     long first = Math.max(fromTime, source.minTime);
     long last = Math.min(toTime - 1, source.maxTime);
+    if (toTime < end && last < first) {
+      return false;
+    }
     LongArrayList hidden = visibility.hiddenRanges(load, first, last);
     if (Visibility.covers(hidden, first, last)) {
       return false;
@@ -74,8 +78,8 @@ public final class BlockSlice implements Slice {
     from = source.firstRowFrom(fromTime);
     to = source.firstRowFrom(toTime);
     for (int i = 0; i < hidden.size(); i += 2) {
-      int end = Math.min(to, source.firstRowFrom(hidden.getLong(i + 1)));
-      for (int row = Math.max(from, source.firstRowFrom(hidden.getLong(i))); row < end; row++) {
+      int stop = Math.min(to, source.firstRowFrom(hidden.getLong(i + 1)));
+      for (int row = Math.max(from, source.firstRowFrom(hidden.getLong(i))); row < stop; row++) {
         drop(row);
       }
     }

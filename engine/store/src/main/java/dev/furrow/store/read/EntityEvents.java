@@ -1,17 +1,17 @@
 package dev.furrow.store.read;
 
-import java.util.stream.LongStream;
-import dev.furrow.store.block.RowCopier;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
-import dev.furrow.core.EntityKey;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
 import dev.furrow.store.TimeSet;
+import dev.furrow.store.block.RowCopier;
 import dev.furrow.store.block.RowCopy;
 import dev.furrow.store.table.StoreTable;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

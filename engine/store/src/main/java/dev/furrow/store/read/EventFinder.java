@@ -41,6 +41,11 @@ public final class EventFinder {
     blocks = new BlockSet(residentOnly, null);
   }
 
+  /** See {@link BlockSet#stayWith}. */
+  public void stayWith(EntityKey entity) {
+    blocks.stayWith(entity);
+  }
+
   public int find(StoreTable table, EntityKey entity, long from, long to, Sight sight) {
     return keepVisible(findWinners(table, entity, from, to, sight));
   }

@@ -279,6 +279,19 @@ public final class Visibility {
         || (!block.has(BlockHeader.AVAILABILITY) && availableAt(load, last) <= acceptedBy);
   }
 
+  /** An event time from which none of a block's rows is accepted yet, if its header shows one. */
+  public long awaitedFrom(BlockHeader block) {
+    if (!(load(block.loadId) instanceof LoadState load
+            && isSimulated(load)
+            && load.availableAfter() instanceof Duration delay)
+        || block.has(BlockHeader.AVAILABILITY)
+        || delay.isNegative()) {
+      return Times.NEVER;
+    }
+    long last = acceptedBy - Times.of(delay);
+    return last <= acceptedBy && last != Times.NEVER ? last + 1 : Times.NEVER;
+  }
+
   private static long availableAt(LoadState load, long eventTime) {
     Duration delay = load.availableAfter();
     if (delay == null) {
