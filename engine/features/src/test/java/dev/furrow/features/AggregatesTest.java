@@ -150,6 +150,7 @@ class AggregatesTest {
       textBlock =
           """
           count, window: 3mo                                 | add `align: month`
+          count, window: 1y                                  | `12mo` with `align: month`
           count, window: 0mo, align: month                   | from 1mo to 1200mo
           count, window: 1mo15d, align: month                | from 1mo to 1200mo
           count, window: 90d, align: month                   | beside a window such as `3mo`

@@ -227,7 +227,8 @@ class EvaluatorTest {
             earlier,
             decided,
             shard.now(),
-            Inputs.NONE, null);
+            Inputs.NONE,
+            null);
     assertThat(shown(row)).containsExactly("1", "4301.00");
     assertThat(IntStream.range(0, 2).mapToObj(row::isSimulated)).containsExactly(false, true);
   }

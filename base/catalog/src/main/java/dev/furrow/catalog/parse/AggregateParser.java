@@ -62,6 +62,9 @@ final class AggregateParser {
   }
 
   private static WindowLength window(Element length) {
+    if (length.isText() && length.text().matches("\\d+y")) {
+      throw length.error("years differ in length; write `365d`, or `12mo` with `align: month`");
+    }
     return length.isText() && Months.areNamedIn(length.text())
         ? length.as(WindowLength::parse)
         : WindowLength.sliding(length.positiveDuration());
