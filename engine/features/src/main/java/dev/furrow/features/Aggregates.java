@@ -62,7 +62,8 @@ final class Aggregates {
       int tableId = scan.tableId();
       long end = Scans.end(read.catalog(), scan, read.time(), sight);
       if (busyKeys.isBusy(tableId, read.entity())
-          || !(read.store().summary(tableId, end, sight) instanceof Summary summary)
+          || !(Scans.summaryFor(read.store(), scan, read.time(), end, sight)
+              instanceof Summary summary)
           || !reader.prefetchRecord(summary, read.entity())) {
         return false;
       }
@@ -211,7 +212,7 @@ final class Aggregates {
     SUMMARISED_SCANS.increment();
     if (record.blockCount() > 0) {
       long newest = record.block(record.blockCount() - 1).maxTime();
-      metARow |= newest >= of.start && !record.changed().contains(newest);
+      metARow |= newest >= of.start && newest <= of.end && !record.changed().contains(newest);
     }
     return true;
   }

@@ -60,7 +60,7 @@ public final class Checkpoints implements SegmentHook {
 
   /** Takes the source of the node's newest catalog. */
   public Checkpoints(Supplier<Catalog> catalog) {
-    wanted = new WantedViews<>(catalog, _ -> true, (views, source) -> plan(views, source.schema()));
+    wanted = new WantedViews<>(catalog, (views, source) -> plan(views, source.schema()));
   }
 
   @Override

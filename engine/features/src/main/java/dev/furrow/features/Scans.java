@@ -1,7 +1,10 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.definitions.WindowLength;
 import dev.furrow.catalog.views.View;
+import dev.furrow.catalog.views.Window;
+import dev.furrow.features.fold.SummaryLayout;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Summary;
@@ -29,6 +32,20 @@ final class Scans {
     return catalog.history(tableId).loadedTo(time, sight.acceptedBy(), sight.importsBy());
   }
 
+  /** The one to try for a read at {@code time}, whose windows end at {@code end}. */
+  static @Nullable Summary summaryFor(
+      ShardStore store, Plan.Scan scan, long time, long end, Sight sight) {
+    Window window = scan.windows().getFirst();
+    if (window.kind() != WindowLength.Kind.WHOLE_MONTHS) {
+      return store.summary(scan.tableId(), end, sight);
+    }
+    // One that is older than the view may serve across the start of a month.
+    return store.summary(scan.tableId(), time, sight) instanceof Summary summary
+            && SummaryLayout.pagesEnd(window, summary.serves()) == end
+        ? summary
+        : null;
+  }
+
   void choose(Plan plan, Catalog catalog, ShardStore store, long time, Sight sight) {
     scans = plan.scans;
     tableIds = plan.sourceIds;
@@ -40,7 +57,7 @@ final class Scans {
     for (int i = 0; i < scans.length; i++) {
       long end = end(catalog, scans[i], time, sight);
       start = Math.min(start, scans[i].fold().start(end));
-      Summary summary = plan.hasTimes ? null : store.summary(tableIds[i], end, sight);
+      Summary summary = plan.hasTimes ? null : summaryFor(store, scans[i], time, end, sight);
       summaries[i] = summary;
       boolean isNew = summary != null && !scans[i].fold().hasMet(summary);
       areWhole &= summary == null || scans[i].fold().canUse(summary);

@@ -1,7 +1,6 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
-import dev.furrow.catalog.definitions.WindowLength;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
@@ -66,7 +65,7 @@ public final class Summaries {
   /** Takes the source of the node's newest catalog. */
   public Summaries(Supplier<Catalog> catalog) {
     this.catalog = catalog;
-    wanted = new WantedViews<>(catalog, Summaries::endsAtThePresent, Summaries::wantedOf);
+    wanted = new WantedViews<>(catalog, Summaries::wantedOf);
   }
 
   /**
@@ -213,11 +212,6 @@ public final class Summaries {
     }
   }
 
-  /** A summary has all the rows up to the time that is read, and whole months end before that. */
-  private static boolean endsAtThePresent(WantedViews.Wanted feature) {
-    return feature.window().kind() != WindowLength.Kind.WHOLE_MONTHS;
-  }
-
   private List<TimeRange> stretches(long asOf, long until) {
     List<TimeRange> serves = new ArrayList<>();
     for (long from = asOf; from < until; from = serves.getLast().to()) {
@@ -297,7 +291,7 @@ public final class Summaries {
               }
               List<Division.Member> some =
                   all.members().stream()
-                      .filter(one -> one.window().start(earliest) >= from)
+                      .filter(one -> SummaryPlan.start(one.window(), earliest) >= from)
                       .toList();
               if (!some.isEmpty()) {
                 local.put(tableId, new Wanted(some));

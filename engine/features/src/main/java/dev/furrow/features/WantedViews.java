@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,17 +43,12 @@ final class WantedViews<P> {
 
   private final Supplier<Catalog> catalogs;
   private final BiFunction<List<Wanted>, Table, P> planner;
-  private final Predicate<Wanted> isPlanned;
   private Catalog catalog = Catalog.EMPTY;
   private List<?> basis = List.of();
   private Map<Integer, Planned<P>> planned = Map.of();
   private Map<Integer, P> plans = Map.of();
 
-  WantedViews(
-      Supplier<Catalog> catalogs,
-      Predicate<Wanted> isPlanned,
-      BiFunction<List<Wanted>, Table, P> planner) {
-    this.isPlanned = isPlanned;
+  WantedViews(Supplier<Catalog> catalogs, BiFunction<List<Wanted>, Table, P> planner) {
     this.catalogs = catalogs;
     this.planner = planner;
   }
@@ -113,7 +107,6 @@ final class WantedViews<P> {
     for (View view : all) {
       if (view.computing() || pinned.contains(view.id())) {
         featuresOf(view, catalog)
-            .filter(isPlanned)
             .forEach(
                 one -> byTable.computeIfAbsent(view.tableId(), _ -> new ArrayList<>()).add(one));
       }

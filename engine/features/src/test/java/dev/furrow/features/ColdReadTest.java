@@ -38,6 +38,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,6 +67,7 @@ class ColdReadTest {
   @AutoClose private Shard shard;
   @AutoClose private DirectReads reads;
   private final List<String> aggregates = new ArrayList<>();
+  private int types = 5;
 
   @ParameterizedTest
   @CsvSource({"32, 30d, 4", "320, 30d, 4", "370, 365d, 5"})
@@ -121,6 +123,47 @@ class ColdReadTest {
     assertThat(model.isLikelyToNeedNoRuns()).isTrue();
     read(model, 0, emptied);
     assertThat(model.isLikelyToNeedNoRuns()).isFalse();
+  }
+
+  @Test
+  void nineLoansAndWholeMonthsTakeOneRead() {
+    assumeTrue(DirectReads.ARE_SUPPORTED);
+    reads = Objects.requireNonNull(DirectReads.open());
+    shard = new Shard(folder, START - 96 * DAY, 2L << 30);
+    types = 9;
+    define(List.of("1h"));
+    shard.define(
+        """
+        views:
+          - name: credit
+            version: 1
+            team: cards
+            source: events
+            features:
+              exposure: {agg: sum, of: balance, latest_per: type, where: "amount > 0", window: 400d}
+              income: {agg: sum, of: amount, window: 3mo, align: month}
+              so_far: {agg: sum, of: amount, window: month}
+              trend: {agg: slope, of: balance, window: 90d}
+              third: {agg: nth_last, n: 3, of: amount, window: 90d}
+        """);
+    playHistory(96);
+    Plan model =
+        shard.plan(
+            Stream.of("exposure", "income", "so_far", "trend", "third")
+                .map("credit@v1:"::concat)
+                .toArray(String[]::new));
+    shard.restart(this::leaveThePageCache);
+    ExtentCache cache = new ExtentCache(1 << 20);
+    new CacheFiller(cache.small())
+        .holdIndexes(
+            List.of(shard.store),
+            model.tableIds().toArray(),
+            shard.catalog()::loadStates,
+            shard.now());
+
+    for (int borrower = 0; borrower < BORROWERS; borrower++) {
+      assertThat(read(model, borrower, cache).reads()).isLessThanOrEqualTo(1);
+    }
   }
 
   @Test
@@ -220,7 +263,7 @@ class ColdReadTest {
         long delay = random.nextInt(100) < 3 ? random.nextLong(3 * DAY) : 0;
         row.clear().entity(EntityKey.of(borrower)).time(random.nextLong(from, to) - delay);
         row.id(new UUID(random.nextLong(), random.nextLong()).toString());
-        row.setString(0, "t" + random.nextInt(5)).setString(1, "m" + random.nextInt(100_000));
+        row.setString(0, "t" + random.nextInt(types)).setString(1, "m" + random.nextInt(100_000));
         batch.add(row.set(2, random.nextInt(50_000)).set(3, random.nextInt(5_000_000)));
         if (random.nextInt(100) == 0) {
           batch.add(row);

@@ -170,6 +170,74 @@ class EvaluatorModelTest {
     }
   }
 
+  /** The zone's month ends some hours after the first summary, and then gets corrections. */
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void wholeMonthsFromASummaryEqualThoseFromTheRuns(int seed, @TempDir Path folder) {
+    random = new Random(7000 + seed);
+    lending = seed % 2 == 0 ? new RandomLending(random) : new RandomLending(random).mostlyNarrow();
+    try (Shard opened = new Shard(folder)) {
+      shard = opened;
+      shard.define(RandomLending.SOURCE + "    time_zone: America/Anchorage\n");
+      addView();
+      write(fresh(2_000, shard.now() - 4 * Times.DAY));
+      write(fresh(1_000, shard.now() - 70 * Times.DAY));
+      List<Plan> months = seed == 1 ? List.of() : addMonths();
+      long before = Evaluator.summarisedScans();
+      for (int step = 0; step < 24; step++) {
+        if (step % 8 == 0) {
+          shard.summarise();
+        }
+        if (months.isEmpty()) {
+          months = addMonths();
+          shard.summaries.supplement(shard.store);
+        }
+        long from = shard.now();
+        shard.advanceTo(from + random.nextLong(1, 3 * Times.HOUR));
+        write(fresh(random.nextInt(30), from - Times.HOUR));
+        switch (random.nextInt(8)) {
+          case 0 -> reload();
+          case 1, 2 -> write(corrections());
+          case 3 -> write(fresh(10, from - 40 * Times.DAY));
+          default -> disturb();
+        }
+        for (Plan plan : months) {
+          Plan unsummarised = Plan.compileWithTimes(shard.catalog(), plan.refs());
+          assertThat(Shard.shown(shard.read(plan, 0, shard.now(), shard.now())))
+              .isEqualTo(Shard.shown(shard.read(unsummarised, 0, shard.now(), shard.now())));
+        }
+      }
+      assertThat(Evaluator.summarisedScans() - before).isGreaterThan(12L * months.size());
+    }
+  }
+
+  /** Returns a plan for each feature. */
+  private List<Plan> addMonths() {
+    List<String> kinds =
+        List.of(
+            "count",
+            "sum, of: amount",
+            "max, of: ratio",
+            "first, of: type",
+            "last, of: amount, where: online",
+            "count_distinct, of: days",
+            "slope, of: amount",
+            "nth_last, n: 3, of: amount",
+            "sum, of: amount, latest_per: days");
+    String feature = "f%d: {agg: %s, window: %dmo, align: month}";
+    shard.define(
+        IntStream.range(0, 2 * kinds.size())
+            .mapToObj(i -> feature.formatted(i, kinds.get(i / 2), 1 + i % 2))
+            .collect(
+                joining(
+                    ", ",
+                    "views: [{name: months, version: 1, team: cards, source: events, features: {",
+                    "}}]")));
+    return IntStream.range(0, 2 * kinds.size())
+        .mapToObj(i -> shard.plan("months@v1:f" + i))
+        .toList();
+  }
+
   static Stream<Arguments> seedsOfBothCadences() {
     return seeds()
         .boxed()

@@ -66,7 +66,8 @@ public interface StoreReader {
 
   /**
    * Like {@link #events}, but the slices leave out the rows that the entity's record in a summary
-   * accounts for.
+   * accounts for. If the range ends by the time that the summary first serves, the caller must use
+   * only notes that end there too.
    *
    * @return null if it has no record, or if that does not hold for this read
    */

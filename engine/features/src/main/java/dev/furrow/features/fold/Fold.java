@@ -319,7 +319,7 @@ public final class Fold {
   }
 
   boolean isSummarised(long place) {
-    return cover.isSummarised((int) (place / Block.MAX_ROWS));
+    return cover.isSummarised(sliceOf(place));
   }
 
   FoldAllowance allowance() {
@@ -362,11 +362,15 @@ public final class Fold {
   }
 
   Slice sliceAt(long place) {
-    return cover.slice((int) (place / Block.MAX_ROWS));
+    return cover.slice(sliceOf(place));
   }
 
   private Block blockAt(long place) {
     return sliceAt(place).block();
+  }
+
+  static int sliceOf(long place) {
+    return (int) (place / Block.MAX_ROWS);
   }
 
   static int rowAt(long place) {

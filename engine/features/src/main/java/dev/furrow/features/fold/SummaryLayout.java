@@ -6,6 +6,7 @@ import dev.furrow.catalog.views.Window;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.features.fold.CheckpointLayout.Reading;
 import dev.furrow.store.Summary;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -78,15 +79,18 @@ public final class SummaryLayout {
   }
 
   /**
-   * An inverted hop says that a zone follows, and a length of 0 means this month. No batch source
-   * or window of whole months has summaries.
+   * An inverted hop says that a zone follows, a length of 0 means this month, and a negative one
+   * whole months. No batch source has summaries.
    */
   private static void write(Window window, Bytes.Writer out) {
     LocalDays days = window.days();
-    assert window.kind() != WindowLength.Kind.WHOLE_MONTHS;
-    out.int64(window.kind() == WindowLength.Kind.THIS_MONTH ? 0 : window.length())
-        .int64(days == null ? window.hop() : ~window.hop())
-        .int64(window.origin());
+    long length =
+        switch (window.kind()) {
+          case SLIDING -> window.length();
+          case THIS_MONTH -> 0;
+          case WHOLE_MONTHS -> -window.length();
+        };
+    out.int64(length).int64(days == null ? window.hop() : ~window.hop()).int64(window.origin());
     if (days != null) {
       out.string(days.text());
     }
@@ -96,8 +100,10 @@ public final class SummaryLayout {
     long length = in.int64();
     long hop = in.int64();
     long origin = in.int64();
+    WindowLength.Kind kind =
+        length < 0 ? WindowLength.Kind.WHOLE_MONTHS : WindowLength.Kind.SLIDING;
     WindowLength declared =
-        length == 0 ? WindowLength.THIS_MONTH : new WindowLength(WindowLength.Kind.SLIDING, length);
+        length == 0 ? WindowLength.THIS_MONTH : new WindowLength(kind, Math.abs(length));
     return new Window(
         declared.kind(),
         declared.micros(),
@@ -109,7 +115,17 @@ public final class SummaryLayout {
 
   /** The event time at which a window's edge ends, and its pages take over. */
   static long edgeEnd(Window window, TimeRange serves) {
-    return window.start(serves.to() - 1);
+    return window.start(Math.min(serves.to() - 1, pagesEnd(window, serves)));
+  }
+
+  /**
+   * The last event time that a window's pages have, or {@link Times#NEVER} if they have the newest
+   * rows. Whole months are those before the summary's first read, and have no edge.
+   */
+  public static long pagesEnd(Window window, TimeRange serves) {
+    return window.kind() == WindowLength.Kind.WHOLE_MONTHS
+        ? window.end(serves.from(), Times.NEVER)
+        : Times.NEVER;
   }
 
   public boolean has(Window window, List<Measure> measures) {

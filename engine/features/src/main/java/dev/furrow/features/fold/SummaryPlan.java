@@ -1,10 +1,13 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.store.Summary;
 import dev.furrow.store.SummaryWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The measures that a table's summaries should hold, ready to be computed. */
@@ -17,9 +20,11 @@ public final class SummaryPlan {
   /** With fewer, a record would be large beside them. */
   private static final int LEAST_ROWS_PER_MEASURE = 2;
 
+  record OfWindow<T>(Window window, T part) {}
+
   private final FoldPlan plan;
-  private final List<PackedSlots> pages = new ArrayList<>();
-  private final List<Slot> picks = new ArrayList<>();
+  private final List<OfWindow<PackedSlots>> pages = new ArrayList<>();
+  private final List<OfWindow<Slot>> picks = new ArrayList<>();
   private final int[] fields;
   private final byte[] layout;
 
@@ -33,23 +38,31 @@ public final class SummaryPlan {
     this.fields = fields.clone();
     List<CheckpointLayout> layouts = new ArrayList<>();
     for (int window = 0; window < plan.windows().length; window++) {
+      Window own = plan.windows()[window];
       List<Slot> slots = plan.slots(window);
       CheckpointLayout.Builder pageByPage = new CheckpointLayout.Builder();
       for (int first = 0; first < slots.size(); first += Page.MAX_WORDS) {
         List<Slot> page = slots.subList(first, Math.min(slots.size(), first + Page.MAX_WORDS));
-        pages.add(PackedSlots.readingInOrder(page));
-        pageByPage.addPage(
-            plan.windows()[window].reach(), page.stream().map(Slot::measure).toList());
+        pages.add(new OfWindow<>(own, PackedSlots.readingInOrder(page)));
+        pageByPage.addPage(own.reach(), page.stream().map(Slot::measure).toList());
       }
       layouts.add(pageByPage.build());
-      slots.stream().filter(slot -> slot.kind().accumulator.mayNameRows()).forEach(picks::add);
+      slots.stream()
+          .filter(slot -> slot.kind().accumulator.mayNameRows())
+          .forEach(slot -> picks.add(new OfWindow<>(own, slot)));
     }
     layout = SummaryLayout.encode(plan.windows(), layouts);
   }
 
   /** The earliest event time that a read at {@code time} needs. */
   public long start(long time) {
-    return plan.start(time);
+    return Stream.of(plan.windows())
+        .mapToLong(window -> start(window, time))
+        .reduce(time, Math::min);
+  }
+
+  public static long start(Window window, long time) {
+    return window.start(window.end(time, Times.NEVER));
   }
 
   public SummaryWriter.Order order(long asOf, List<TimeRange> serves, @Nullable Summary base) {
@@ -67,19 +80,20 @@ public final class SummaryPlan {
   public long leastRows() {
     return Math.max(
         LEAST_ROWS,
-        (long) LEAST_ROWS_PER_MEASURE * pages.stream().mapToInt(page -> page.slots().size()).sum());
+        (long) LEAST_ROWS_PER_MEASURE
+            * pages.stream().mapToInt(page -> page.part.slots().size()).sum());
   }
 
   FoldPlan foldPlan() {
     return plan;
   }
 
-  List<PackedSlots> pages() {
+  List<OfWindow<PackedSlots>> pages() {
     return pages;
   }
 
   /** The measures that may name rows, which the record must then keep. */
-  List<Slot> picks() {
+  List<OfWindow<Slot>> picks() {
     return picks;
   }
 }

@@ -52,9 +52,10 @@ public final class SummaryFinder implements SummaryRecord {
 
   public @Nullable SummaryRecord find(
       StoreTable table, SummaryRun summary, EntityKey entity, long from, long to, Sight sight) {
-    if (!read(table, summary, entity) || horizon > to) {
+    if (!read(table, summary, entity) || (horizon > to && to > summary.serves().from())) {
       return null;
     }
+    horizon = Math.min(horizon, to);
     summary.findReloaded(table.loads(sight.loads()), sight, from, horizon, changed);
     if (isPatched) {
       addRevertedPatches(table, summary, entity, from, sight);
