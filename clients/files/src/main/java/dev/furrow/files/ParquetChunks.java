@@ -233,7 +233,7 @@ final class ParquetChunks {
     for (int i = 0; i < count; i++) {
       long value = values[i];
       long hash = areTexts ? hashOfText(value) : value ^ (value >>> Integer.SIZE);
-      int slot = (int) (hash * 0x9E3779B97F4A7C15L >>> -SLOT_BITS);
+      int slot = (int) ((hash * 0x9E3779B97F4A7C15L) >>> -SLOT_BITS);
       while (slots[slot] != 0
           && !(areTexts
               ? isSameText(dictionary[slots[slot] - 1], value)

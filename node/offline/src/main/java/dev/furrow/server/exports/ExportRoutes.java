@@ -45,6 +45,7 @@ import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.server.serving.Instants;
 import dev.furrow.server.training.ArrowRows;
 import dev.furrow.store.Lifetime;
+import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
