@@ -250,11 +250,11 @@ final class Replica {
    * A peer that is copying this store will need the log from where that copy ends, and the archive
    * what it lacks.
    */
-  LongStream lentRecords() {
+  LongStream lentRecords(long newestRecord) {
     // Only the primary ships, and a former one would hold up a purge for minutes.
     long unshipped =
         accepted == null || leadership == null ? Long.MAX_VALUE : tap.keptAfter(accepted.time());
-    return log.recordsAfter(Math.min(unshipped, environment.store(shard).lent()));
+    return log.recordsAfter(Math.min(unshipped, environment.store(shard).lent()), newestRecord);
   }
 
   Optional<AcceptedLog> acceptedAfter(long position, long time, long maxBytes) {

@@ -183,13 +183,13 @@ public final class Replicas implements Journal.Recovery {
     NavigableSet<Integer> waiting = new TreeSet<>();
     for (Map.Entry<Integer, Replica> copy : replicas.entrySet()) {
       Replica replica = copy.getValue();
-      long[] unflushed = replica.log().unflushed().filter(record -> record <= excess).toArray();
+      long[] unflushed = replica.log().unflushed(excess).toArray();
       if (unflushed.length > 0) {
         Arrays.stream(unflushed).forEach(needed);
         waiting.add(copy.getKey());
       }
       if (!journal.isFailing()) {
-        replica.lentRecords().filter(record -> record <= excess).forEach(needed);
+        replica.lentRecords(excess).forEach(needed);
       }
     }
     Collection<Integer> due =

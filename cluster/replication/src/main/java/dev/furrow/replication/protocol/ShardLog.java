@@ -33,8 +33,8 @@ final class ShardLog {
 
   private final int shard;
   private final Environment environment;
-  private final PositionMap<Logged> entries = new PositionMap<>();
-  private final PositionMap<LoggedCut> cutsByEnd = new PositionMap<>();
+  private final PositionMap<Logged> entries = new PositionMap<>(entry -> entry.slot().sequence());
+  private final PositionMap<LoggedCut> cutsByEnd = new PositionMap<>(LoggedCut::sequence);
 
   /** The logs of this shard's descendants, which are shown each of its records. */
   private final List<ShardLog> heirs = new ArrayList<>();
@@ -303,21 +303,21 @@ final class ShardLog {
     return run;
   }
 
-  /** The journal records that the store has not yet made redundant. */
-  LongStream unflushed() {
-    return recordsAfter(floor);
+  /** The journal records, up to a sequence number, that the store has not yet made redundant. */
+  LongStream unflushed(long newestRecord) {
+    return recordsAfter(floor, newestRecord);
   }
 
-  /** The sequence numbers of the journal records about later positions than this. */
-  LongStream recordsAfter(long position) {
+  /** The sequence numbers of the journal records about later positions, up to one of them. */
+  LongStream recordsAfter(long position, long newestRecord) {
     return LongStream.concat(
-        entries.valuesAfter(position).mapToLong(entry -> entry.slot().sequence()),
-        cutsByEnd.valuesAfter(position).mapToLong(LoggedCut::sequence));
+        entries.recordsAfter(position, newestRecord),
+        cutsByEnd.recordsAfter(position, newestRecord));
   }
 
   void trimmed(Journal.Stretch records) {
-    entries.removeIf(entry -> records.contains(entry.slot().sequence()));
-    cutsByEnd.removeIf(cut -> records.contains(cut.sequence()));
+    entries.trimmed(records);
+    cutsByEnd.trimmed(records);
   }
 
   void clear() {

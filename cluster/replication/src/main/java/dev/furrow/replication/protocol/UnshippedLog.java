@@ -46,7 +46,9 @@ final class UnshippedLog {
               .filter(copy -> copy.getValue().takesWrites())
               .flatMapToLong(
                   copy ->
-                      copy.getValue().log().recordsAfter(shipped.getOrDefault(copy.getKey(), 0L)))
+                      copy.getValue()
+                          .log()
+                          .recordsAfter(shipped.getOrDefault(copy.getKey(), 0L), Long.MAX_VALUE))
               .min()
               .orElse(NO_RECORD);
     }
