@@ -101,6 +101,8 @@ public final class ScoreSetRoutes implements RouteGroup {
     }
   }
 
+  private record Piece(Job job, RowBatch keys) {}
+
   private final Timeline timeline;
   private final Submissions changes;
   private final Annex annex;
@@ -205,10 +207,10 @@ public final class ScoreSetRoutes implements RouteGroup {
 
   private Response rows(Request request) {
     try (var _ = memory.take(BYTES_PER_CALL, Ticket.FOREVER)) {
-      Order order = largeBodies.parse(request, Order.class);
-      Job job = begun(order.set(), request.actor());
+      Piece piece = pieceOf(request);
+      Job job = piece.job();
       ScoreSet set = job.set();
-      RowBatch keys = largeBodies.compute(request, () -> keysOf(order, job));
+      RowBatch keys = piece.keys();
       SetScorer.Scored scored = scorer.score(set, job.plan(), keys, request.ticket());
       if (set.reasons() > 0) {
         Catalog catalog = timeline.catalog();
@@ -226,6 +228,13 @@ public final class ScoreSetRoutes implements RouteGroup {
                       request.ticket(),
                       () -> ArrowScores.encode(set, job.keys(), keys, scored.rows().get()))));
     }
+  }
+
+  /** The parsed body must not outlive this: every collection would copy it, and stop all scores. */
+  private Piece pieceOf(Request request) {
+    Order order = largeBodies.parse(request, Order.class);
+    Job job = begun(order.set(), request.actor());
+    return new Piece(job, largeBodies.compute(request, () -> keysOf(order, job)));
   }
 
   private static RowBatch keysOf(Order order, Job job) {
