@@ -14,6 +14,7 @@ import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.store.NotResidentException;
 import dev.furrow.store.bytes.ExtentCache;
 import dev.furrow.store.engine.Reader;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.store.read.Fetch;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -304,6 +305,19 @@ public final class Evaluators {
   /** Runs work that a user waits for, and over again elsewhere if it turns out long or heavy. */
   <T> CompletableFuture<T> onWorker(Ticket ticket, Function<Evaluator, T> work) {
     return onWorker(ticket, work, null);
+  }
+
+  /** For work that is known to be long, and so need not take a quick thread to find that out. */
+  <T> CompletableFuture<T> asLongWork(Ticket ticket, Function<Evaluator, T> work) {
+    Function<Evaluator, T> paid =
+        evaluator -> {
+          try {
+            return work.apply(evaluator);
+          } finally {
+            Background.pace();
+          }
+        };
+    return patiently(workers.slow(), ticket, paid, null);
   }
 
   private <T> CompletableFuture<T> onWorker(

@@ -29,6 +29,7 @@ import dev.furrow.server.http.Bodies;
 import dev.furrow.server.http.Disclosures;
 import dev.furrow.server.http.Disclosures.Grant;
 import dev.furrow.server.http.Disclosures.Way;
+import dev.furrow.server.http.Request;
 import dev.furrow.server.http.Response;
 import dev.furrow.server.http.RouteGroup;
 import dev.furrow.server.http.Routes;
@@ -45,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -110,6 +112,9 @@ public final class Reading implements RouteGroup {
 
   private static final int FEW_FEATURES = 256;
 
+  /** About 500 features. Only to parse and answer so many takes a millisecond or more. */
+  private static final int WIDE_BYTES = 16 << 10;
+
   private final Timeline timeline;
   private final Disclosures disclosures;
   private final Evaluators evaluators;
@@ -139,9 +144,17 @@ public final class Reading implements RouteGroup {
     routes.postAsync(
         "/v1/read",
         Access.role(Role.READER),
-        request ->
-            readHereIfQuick(request.actor(), request.json(Query.class), request.ticket())
-                .thenApply(answer -> Response.of(Response.JSON, answer)));
+        request -> read(request).thenApply(answer -> Response.of(Response.JSON, answer)));
+  }
+
+  private CompletableFuture<byte[]> read(Request request) {
+    Actor recipient = request.actor();
+    return request.body().length < WIDE_BYTES
+        ? readHereIfQuick(recipient, request.json(Query.class), request.ticket())
+        : evaluators
+            .asLongWork(
+                request.ticket(), _ -> read(recipient, request.json(Query.class), onAnyCopy))
+            .thenCompose(answer -> answer);
   }
 
   /** A small read of the present, of features that were read before, stays on its event loop. */
@@ -193,13 +206,16 @@ public final class Reading implements RouteGroup {
     return calls.cancellable(
         name,
         ShardCalls.Pace.INTERACTIVE,
-        (_, store, body, ticket) ->
-            evaluators
-                .onWorker(
-                    ticket,
-                    evaluator ->
-                        begin(evaluator, store, Json.read(body, Order.class), refusesLag, ticket))
-                .thenCompose(answer -> answer));
+        (_, store, body, ticket) -> {
+          Function<Evaluator, CompletableFuture<byte[]>> work =
+              evaluator ->
+                  begin(evaluator, store, Json.read(body, Order.class), refusesLag, ticket);
+          var begun =
+              body.length < WIDE_BYTES
+                  ? evaluators.onWorker(ticket, work)
+                  : evaluators.asLongWork(ticket, work);
+          return begun.thenCompose(answer -> answer);
+        });
   }
 
   private CompletableFuture<byte[]> begin(
