@@ -44,11 +44,15 @@ final class Door {
   private long restedAt;
 
   private long reportedAt;
+  private boolean hasReserves;
 
   Door(Governor governor, long now) {
     this.governor = governor;
     window = new DoorWindow(now);
-    overload = new Overload(governor::isShortOfCpu, window::isNarrowed);
+    overload =
+        new Overload(
+            () -> !hasReserves && governor.isShortOfCpu(),
+            () -> window.isNarrowed() || governor.loopShare() < 1);
     queue = new FairQueue(MOST_ON_DISK_OF_A_TEAM, overload);
     restedAt = now;
     reportedAt = now;
@@ -76,6 +80,7 @@ final class Door {
    *     full
    */
   void report(CoreTimes ofLoop, boolean hasReserves, long now) {
+    this.hasReserves = hasReserves;
     double busy =
         hasReserves ? 0 : (double) (ofLoop.ran() + ofLoop.waited()) / Math.max(1, now - reportedAt);
     overload.noteBusy(busy, now - reportedAt);

@@ -1,6 +1,7 @@
 package dev.furrow.server.scheduling;
 
 import dev.furrow.store.pacing.Background;
+import dev.furrow.store.pacing.Niceness;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,16 +16,20 @@ import java.util.function.Supplier;
  * the event loops may work. Admitted work then waits here, and other nodes' {@link DoorWindow}s
  * close on hearing of that. Only a {@link Door} refuses anything.
  *
- * <p>It reads no clock and starts no thread: those that report give the time. Threads that yield
- * must call nothing that is synchronized, since the loops would wait for them.
+ * <p>It reads no clock: those that report give the time. Threads that yield must call nothing that
+ * is synchronized, since the loops would wait for them.
  */
 public final class Governor {
-  public static final Governor OF_PROCESS = ofProcess(Runtime.getRuntime().availableProcessors());
-
   static final long REVIEW_NANOS = Duration.ofMillis(100).toNanos();
 
   /** However far behind a stream is, since requests that don't need it must go on. */
   static final double LEAST_SHARE = 0.1;
+
+  /** With less, the loops have little more to give, and the compiler must give way too. */
+  private static final double SCANT_SHARE = 0.4;
+
+  /** The JVM may have started more compiler threads by then. */
+  private static final long COMPILERS_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** A write passes dozens of threads and a read one or two, so equal turns would stop writes. */
   private static final double STARVED_SHARE = 0.05;
@@ -61,6 +66,9 @@ public final class Governor {
   /** What was found longer ago than this says nothing of the present. */
   private static final long MEMORY_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** It must come after the constants, or it would be made while they are still zero. */
+  public static final Governor OF_PROCESS = ofProcess(Runtime.getRuntime().availableProcessors());
+
   /**
    * How late the steps are that every write takes on this node.
    *
@@ -87,6 +95,9 @@ public final class Governor {
   private long waitedNanos;
   private long applyingNanos;
 
+  private final Runnable lowerCompilers;
+  private final Lately compilersLowered = new Lately(COMPILERS_NANOS);
+
   private final Leftovers ofCores;
   private final Leftovers ofDisk;
   private final Waits forLoops = new Waits();
@@ -94,7 +105,8 @@ public final class Governor {
   private boolean aLoopIsFull;
   private long reviewedAt;
 
-  Governor(Leftovers ofCores, Leftovers ofDisk) {
+  Governor(Leftovers ofCores, Leftovers ofDisk, Runnable lowerCompilers) {
+    this.lowerCompilers = lowerCompilers;
     this.ofCores = ofCores;
     this.ofDisk = ofDisk;
   }
@@ -102,7 +114,8 @@ public final class Governor {
   private static Governor ofProcess(int cores) {
     return new Governor(
         Leftovers.ofCores(cores, Background.UPKEEP.cpu(), Background.BULK.cpu()),
-        Leftovers.ofDisk(cores, Background.UPKEEP.disk(), Background.BULK.disk()));
+        Leftovers.ofDisk(cores, Background.UPKEEP.disk(), Background.BULK.disk()),
+        () -> Thread.startVirtualThread(Niceness::lowerCompilers));
   }
 
   /** The supplier is asked on an event loop, and only while the node is short of CPU. */
@@ -172,6 +185,10 @@ public final class Governor {
         putsWritesFirst
             ? STARVED_SHARE
             : Math.clamp(share * Math.exp(-RESPONSE * shortfall), LEAST_SHARE, 1);
+    if (loopShare < SCANT_SHARE && !compilersLowered.holdsAt(now)) {
+      compilersLowered.happened(now);
+      lowerCompilers.run();
+    }
     paceBackground(now);
   }
 

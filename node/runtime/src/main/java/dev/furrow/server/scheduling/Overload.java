@@ -46,7 +46,9 @@ final class Overload {
   /** Shedding clears the queue, which must not earn the same overload all its patience again. */
   private static final long WARY_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** While it goes on, a queue that was clear this recently may have met only a short stall. */
+  /**
+   * A thread with time to spare makes up for a stall as short as this, even just after refusing.
+   */
   private static final long STALL_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final long CLEAR_NANOS = Duration.ofMillis(2).toNanos();
@@ -86,7 +88,7 @@ final class Overload {
   /**
    * Unless one of the two holds, a queue may grow only until more threads are put to work.
    *
-   * @param isHeldBack whether new jobs wait because admitted ones queue somewhere
+   * @param isHeldBack whether new jobs wait for a stream, or for admitted ones that queue somewhere
    */
   Overload(BooleanSupplier isShortOfCpu, BooleanSupplier isHeldBack) {
     this.isShortOfCpu = isShortOfCpu;
@@ -135,8 +137,8 @@ final class Overload {
   State judge(int length, FairQueue.Job oldest, long now) {
     long waited = now - oldest.since();
     boolean isWary = wary.holdsAt(now);
-    boolean isKnown =
-        goesOn.holdsAt(now) || (isWary && (usuallyBusy > SATURATED || isHeldBack.getAsBoolean()));
+    boolean cannotCatchUp = isWary && (usuallyBusy > SATURATED || isHeldBack.getAsBoolean());
+    boolean isKnown = cannotCatchUp || goesOn.holdsAt(now);
     if (isKnown
         ? waited < CLEAR_NANOS
         : (length < FEW_JOBS / 2 && !isWary) || waited < BEARABLE_WAIT.toNanos() / 4) {
@@ -145,7 +147,8 @@ final class Overload {
     }
     long stood = joinedAt - clearAt;
     if (isKnown) {
-      return length > JOBS_KEPT && stood > STALL_NANOS ? State.OVERLOADED : State.BEARABLE;
+      boolean stands = cannotCatchUp ? isLate(oldest, now) : stood > STALL_NANOS;
+      return length > JOBS_KEPT && stands ? State.OVERLOADED : State.BEARABLE;
     }
     if (waited <= BEARABLE_WAIT.toNanos() || length < (isWary ? JOBS_KEPT : FEW_JOBS)) {
       return State.BEARABLE;

@@ -2,6 +2,7 @@ package dev.furrow.server.scheduling;
 
 import static dev.furrow.server.scheduling.SimulatedCluster.CAPACITY;
 import static dev.furrow.server.scheduling.SimulatedCluster.MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import dev.furrow.server.scheduling.SimulatedCluster.Callers;
 import dev.furrow.server.scheduling.SimulatedCluster.Node;
 import dev.furrow.server.scheduling.SimulatedCluster.Tally;
 import dev.furrow.store.pacing.Allowance;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +35,7 @@ class GovernorTest {
     cluster.run(ofSeconds(4));
     Tally during = all.takeTally();
     assertThat(during.answered()).isGreaterThan(4 * CAPACITY * 9 / 10);
-    assertThat(during.p99Millis()).isLessThan(25);
+    assertThat(during.p99Millis()).isLessThan(15);
 
     all.rate = USUAL;
     cluster.run(ofMillis(100));
@@ -181,11 +183,83 @@ class GovernorTest {
       assertThat(tally.answered()).isGreaterThan(CAPACITY / 8);
       // The doors are overloaded one after another, and each first bears a burst's worth.
       if (second >= 3) {
-        assertThat(tally.p99Millis()).isLessThan(25);
+        assertThat(tally.p99Millis()).as("second %d", second).isLessThan(25);
       }
       whole.latencies.addAll(tally.latencies);
     }
     assertThat(whole.p99Millis()).isLessThan(50);
+  }
+
+  /** Between two fetches the backlog seems to shrink, however fast it grows. */
+  @Test
+  void aReaderThatHearsOfItsBacklogOnlyWithEachLargeFetchStaysFreshToo() {
+    SimulatedCluster cluster = new SimulatedCluster(15);
+    Callers all = cluster.add("team", 60, 0.8 * CAPACITY);
+    Node reader = cluster.nodes.getFirst();
+    reader.streamNeeds = 0.7;
+    reader.fetchNanos = 500 * MS;
+
+    for (int second = 0; second < 15; second++) {
+      cluster.run(ofSeconds(1));
+      assertThat(reader.streamLagMillis()).isLessThan(1_500);
+      assertThat(all.takeTally().answered()).isGreaterThan(CAPACITY / 8);
+    }
+  }
+
+  @Test
+  void theCompilerGivesWayToAStreamButNotToScores() {
+    SimulatedCluster cluster = new SimulatedCluster(16);
+    cluster.add("team", 60, 1.5 * CAPACITY);
+    Node reader = cluster.nodes.getFirst();
+    reader.streamNeeds = 0.2;
+    cluster.run(ofSeconds(2));
+    assertThat(reader.compilersAreLowered).isFalse();
+
+    reader.streamNeeds = 0.9;
+    cluster.run(ofSeconds(2));
+    assertThat(reader.compilersAreLowered).isTrue();
+  }
+
+  /** In a JVM of its own, since real loops report to that governor. */
+  @Test
+  void theProcessesOwnGovernorGoesOnCuttingWhileAStreamLosesGround() throws Exception {
+    Process jvm =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                GovernorTest.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(jvm.getInputStream().readAllBytes(), UTF_8);
+    assertThat(jvm.waitFor()).as(output).isZero();
+  }
+
+  static void main() {
+    Governor governor = Governor.OF_PROCESS;
+    Backlog reader = new Backlog(governor, 0);
+    for (long now = 0; now < 2_000 * MS; now += 100 * MS) {
+      governor.noteStream(reader, 1_000 * MS, 0.5, now);
+      governor.noteLoop(50 * MS, 50 * MS, now);
+    }
+    assertThat(governor.loopShare()).isEqualTo(Governor.LEAST_SHARE);
+  }
+
+  @Test
+  void aLoopThatFallsBehindRefusesNothingWhileOthersAreInReserve() {
+    Door door = new Door(new SimulatedCluster(0).nodes.getFirst().governor, 0);
+    Account team = new Accounts(new SimpleMeterRegistry()).ofTeam("cards");
+
+    for (long now = 0; now < 600 * MS; now += MS / 5) {
+      if (now % Governor.REVIEW_NANOS == 0) {
+        door.report(new CoreTimes(80 * MS, 20 * MS), true, now);
+      }
+      long deadline = System.nanoTime() + Ticket.FOREVER.toNanos();
+      door.queue.add(Ticket.forRead(team, deadline), () -> {}, now);
+      if (now % MS == 0 && door.poll(now) instanceof FairQueue.Job job) {
+        assertThat(job.ticket().wasShed()).isFalse();
+      }
+    }
   }
 
   @ParameterizedTest
@@ -227,7 +301,8 @@ class GovernorTest {
     Governor governor =
         new Governor(
             Leftovers.ofCores(4, new Allowance(), bulk),
-            Leftovers.ofDisk(4, new Allowance(), new Allowance()));
+            Leftovers.ofDisk(4, new Allowance(), new Allowance()),
+            () -> {});
     Door door = new Door(governor, 0);
     Ticket ticket = Ticket.CLUSTER;
 

@@ -106,7 +106,8 @@ final class SimulatedCluster {
     final Governor governor =
         new Governor(
             Leftovers.ofCores(1, upkeep.allowance, bulk.allowance),
-            Leftovers.ofDisk(1, new Allowance(), new Allowance()));
+            Leftovers.ofDisk(1, new Allowance(), new Allowance()),
+            () -> this.compilersAreLowered = true);
     private final Door door = new Door(governor, now);
     private final Backlog backlog = new Backlog(governor, now);
     private final List<Runnable> sockets = new ArrayList<>();
@@ -114,12 +115,18 @@ final class SimulatedCluster {
     /** The part of the core that its reader needs. */
     double streamNeeds;
 
+    /** The most work that one fetch brings. The reader hears of its backlog only then. */
+    long fetchNanos = STEP;
+
+    boolean compilersAreLowered;
     long pausedUntil;
 
     /** Until then other threads have the core. */
     long crowdedUntil;
 
     private long unread;
+    private long unreadAsHeard;
+    private long fetched;
     private FairQueue.Job job;
     private long jobBeganAt;
     private long jobLeft;
@@ -155,7 +162,13 @@ final class SimulatedCluster {
       }
       long read = Math.min(unread, job == null ? STEP : STEP / 2) / RECORD;
       unread -= read * RECORD;
-      backlog.note(read, unread / RECORD, now);
+      unreadAsHeard -= read * RECORD;
+      fetched -= read * RECORD;
+      if (fetched < STEP) {
+        fetched = Math.min(unread, fetchNanos);
+        unreadAsHeard = unread;
+      }
+      backlog.note(read, unreadAsHeard / RECORD, now);
       if (job != null) {
         work(STEP - read * RECORD);
       }
