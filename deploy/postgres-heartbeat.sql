@@ -53,6 +53,10 @@ RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
         THEN 'was unlogged or foreign, at least in part'
       WHEN t.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = t.oid)
         THEN 'had heirs, whose changes go to other topics'
+      WHEN t.relrowsecurity
+          AND (t.relforcerowsecurity OR NOT pg_has_role(session_user, t.relowner, 'USAGE'))
+          AND NOT (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = session_user)
+        THEN format('had row security, which hides rows from a snapshot unless %s has BYPASSRLS', session_user)
       WHEN NOT EXISTS (
           SELECT FROM pg_publication p JOIN pg_publication_tables listed USING (pubname)
           WHERE pubname = publication AND schemaname = schema_name AND tablename = table_name

@@ -651,3 +651,4 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1605](bugs/1605-second-key-trains-as-zeros.md) | A mistyped second key trained as zeros |
 | [1606](bugs/1606-deletion-under-another-name.md) | A deletion under `operation` or `action` was stored as a row |
 | [1607](bugs/1607-zone-spelt-by-its-id.md) | A zone that a row spelt by its id went by the reader's Java |
+| [1608](bugs/1608-converter-ignores-its-setting.md) | A converter ignored the setting that keeps a null |

@@ -20,6 +20,8 @@ The database's clock is put on the connector's by the least delay that any heart
 
 **Needless refusals cost scores,** so changes go by column, and a rewrite counts only for a column whose own catalog row changed with it. The catalogs can't tell `int` to `bigint` from a `USING`, so `furrow.vouch` takes the migration's word.
 
+**Row security** came from a tester (a model): a connector's own role took a snapshot of only the rows that a policy showed it, and 9,100 was a plain 100. The heartbeat runs in that role's session, so it reports that too.
+
 **What it can't see.** A setting that is changed and put back between two heartbeats leaves the catalogs as they were, but for a transaction id that every `GRANT` changes too.
 MySQL, Oracle and SQL Server have no such function yet. Their connectors publish DDL, which could be read; none of them has been run here.
 

@@ -16,6 +16,10 @@ import java.util.function.Predicate;
 final class ConnectorChecks {
   private static final String JSON_CONVERTER = "org.apache.kafka.connect.json.JsonConverter";
 
+  private static final String AVRO_CONVERTER = "io.confluent.connect.avro.AvroConverter";
+  private static final String PROTOBUF_CONVERTER =
+      "io.confluent.connect.protobuf.ProtobufConverter";
+
   private static final String DEFAULT_PUBLICATION = "dbz_publication";
 
   /** With these, a heartbeat or two may be late before scores are refused. */
@@ -142,6 +146,11 @@ final class ConnectorChecks {
       require("decimal.handling.mode", "string", "decimals arrive in base64, or rounded");
       return;
     }
+    // Apicurio's takes the next setting without a word, and ignores it.
+    require(
+        "value.converter",
+        encoding == Format.AVRO ? AVRO_CONVERTER : PROTOBUF_CONVERTER,
+        DEFAULT_FOR_NULL + "; no other converter is known to keep it");
     require("value.converter.ignore.default.for.nullables", "true", DEFAULT_FOR_NULL);
     allow("decimal.handling.mode", "decimals are rounded", "string", "precise");
     if (encoding == Format.PROTOBUF

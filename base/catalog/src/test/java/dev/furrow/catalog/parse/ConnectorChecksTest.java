@@ -99,7 +99,10 @@ class ConnectorChecksTest {
     settings.put("decimal.handling.mode", "precise");
     assertThatThrownBy(() -> parse("avro")).hasMessageContaining("ignore.default.for.nullables");
     settings.put("value.converter.ignore.default.for.nullables", "true");
+    assertThatThrownBy(() -> parse("avro")).hasMessageContaining("confluent.connect.avro");
+    settings.put("value.converter", "io.confluent.connect.avro.AvroConverter");
     parse("avro");
+    settings.put("value.converter", "io.confluent.connect.protobuf.ProtobufConverter");
     assertThatThrownBy(() -> parse("protobuf")).hasMessageContaining("optional.for.nullables");
     settings.put("value.converter.wrapper.for.nullables", "true");
     parse("protobuf");

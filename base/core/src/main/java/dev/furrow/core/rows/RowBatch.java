@@ -256,7 +256,6 @@ public final class RowBatch {
     return columns[field].texts;
   }
 
-  /** A value as JSON shows it. Allocates. */
   /** A row's fields alone. */
   public Row valuesOf(int row) {
     Row values = new Row(fieldCount());
@@ -270,6 +269,7 @@ public final class RowBatch {
     return values;
   }
 
+  /** A value as JSON shows it. Allocates. */
   public @Nullable Object boxed(int field, int row) {
     if (isNull(field, row)) {
       return null;

@@ -2,10 +2,12 @@ package dev.furrow.acceptance.debezium;
 
 import static dev.furrow.acceptance.debezium.Pipeline.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -126,6 +128,57 @@ class DebeziumFaultsTest {
     assertThat(table.served(1)).isEqualTo("marked marked marked");
     other.sql("UPDATE brake SET seconds = 0");
     table.assertEqualsSql(deletedBy);
+  }
+
+  @Test
+  void avroFromARealConverterGivesWhatSqlGives() throws IOException {
+    try (AvroRegistry registry = new AvroRegistry()) {
+      Map<String, String> settings = PIPELINE.settings("avro", "avro");
+      settings.putAll(registry.settings());
+      String encoding = "encoding: avro, schema_registry: '%s'".formatted(registry.url());
+      Payments table = new Payments(PIPELINE, "avro", "payments");
+      // This converter sends the default for a null. Confluent's is not in Maven Central.
+      table.sql("ALTER TABLE @ ALTER amount DROP DEFAULT");
+      PIPELINE.broker.createTopic(table.topic(settings), 2);
+      PIPELINE.run(settings);
+      assertThatThrownBy(() -> table.apply(table.following(settings, encoding)))
+          .hasMessageContaining("a null arrives as its column's DEFAULT");
+      settings.put("value.converter", "io.confluent.connect.avro.AvroConverter");
+      table.apply(table.following(settings, encoding));
+      table.assertEqualsSql(Times.wallClock());
+
+      table.sql(
+          """
+          INSERT INTO @ VALUES (4, 3, now() - interval '1 day', 7.25), (5, 3, now() - interval '9 days', -1);
+          UPDATE @ SET amount = NULL WHERE id = 1; UPDATE @ SET borrower = 2 WHERE id = 2;
+          ALTER TABLE @ ADD remark text; DELETE FROM @ WHERE id = 3""");
+      table.assertEqualsSql(Times.wallClock());
+      table.sql("TRUNCATE @; INSERT INTO @ VALUES (1, 2, now() - interval '1 day', 5)");
+      table.assertEqualsSql(Times.wallClock());
+      PIPELINE.stop("avro");
+    }
+  }
+
+  @Test
+  void aSnapshotThatRowSecurityMayHaveCutIsMarked() {
+    Payments table = new Payments(PIPELINE, "guarded", "payments");
+    table.sql(
+        """
+        CREATE ROLE copier LOGIN REPLICATION; GRANT USAGE ON SCHEMA guarded, furrow TO copier;
+        GRANT SELECT ON @ TO copier; GRANT EXECUTE ON FUNCTION furrow.heartbeat TO copier;
+        ALTER TABLE @ ENABLE ROW LEVEL SECURITY; CREATE POLICY small ON @ USING (amount < 1000)""");
+    Map<String, String> settings = PIPELINE.settings("guarded", "guarded");
+    settings.put("database.user", "copier");
+    PIPELINE.broker.createTopic(table.topic(settings), 1);
+    PIPELINE.run(settings);
+    table.apply(table.following(settings));
+
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(PIPELINE.client.get("/v1/tables/" + table.source).toString())
+                    .contains("copier has BYPASSRLS"));
+    assertThat(table.served(1)).isEqualTo("marked marked marked");
   }
 
   private static Payments follow(String schema, Map<String, String> settings) {

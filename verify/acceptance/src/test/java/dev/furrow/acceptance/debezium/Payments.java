@@ -84,11 +84,16 @@ final class Payments {
 
   /** The definitions that read a connector's topic with {@code format: debezium}. */
   String following(Map<String, String> connector) {
+    return following(connector, "encoding: json");
+  }
+
+  String following(Map<String, String> connector, String encoding) {
     String kafka =
-        "kafka: {brokers: '%s', topic: %s, format: debezium, skip_without_key: true, connector: %s}"
+        "kafka: {brokers: '%s', topic: %s, format: debezium, %s, skip_without_key: true, connector: %s}"
             .formatted(
                 pipeline.broker.address(),
                 topic(connector),
+                encoding,
                 Json.MAPPER.writeValueAsString(connector));
     return definitions(kafka, "id: id, " + kafka);
   }
