@@ -33,6 +33,7 @@ After each step every node replays earlier scores, explains decisions and builds
 | `9eca426e` | 1 | Failed by my error, a wrong field in the search of decisions. The rows, values, replays and restores passed. |
 | `74ac1e6a` | 2 | Passed. No decision was missing. A topic whose rows omit an optional field and carry an undeclared name was read as before, up to the finish. |
 | `b2d697f7` | 4 | Passed, with 238 files in the archive. One decision was missing, from just before a node of 0.5.0 was killed, as that release allows. |
+| `482d666e4` | 8 | Passed. One decision was missing, from while two nodes ran 0.5.0. |
 
 `ReleasedFormatsTest` now keeps a folder that 0.5.0 wrote, with runs, summaries, spill files and a log. Its first two versions failed by my errors: a variance of 10^34 was saved in another spelling, and the test expected what only an upgrade from before 0.5.0 does.
 
@@ -49,6 +50,9 @@ The first kind of run is a black-box recorder with an oracle of its own, whose n
 | `58e5f855` | 7102 | `local --erasures`, wide, with `KILL`, `PAUSE`, `KILL_ALL`, `SPLIT`, `SLOW_NODE` and `OVERLOAD` | Passed, with 83,694 scores over several entities. Its flood was never refused, so it was no overload. |
 | `d0f488d9` | 71003 | Recorder, with power cuts in a split, in the nightly job, of all nodes, and with an old disk | Passed, 112,469 calls. The split took 80 s to heal on crowded cores. |
 | `f81d8bc5` | 7103 | `local --archive --ranged`, wide, on four nodes, with empty, old and slow disks, a drain, and a killed broker; with the optimising compiler | **Failed** in its restore, by an error of the checker, and was stopped there. The workload had redefined a table after the restore point, so the new cluster rightly refused the old token until it was confirmed. The history before the restore passes. Still to do: `--archive` should await a restore point after the clients have stopped, as `--governance` does. |
+| `482d666e4` | 71004 | Recorder, with power cuts | Stopped unjudged. On three crowded cores a split finished one of four shards in 3.5 minutes. On eight cores it took 17 s. |
+| `482d666e4` | 71005 | Recorder, with power cuts | Passed, 129,711 calls. The nodes ignored 30 unreadable checkpoint files. |
+| `482d666e4` | 7104 | `local`, with seven kinds of fault | Passed |
 
 ## Values, and the scripts of earlier bugs
 
