@@ -71,6 +71,15 @@ enum WideForgery {
   WRONG_SUMMARY(
       "P4.*DEEP_RATIO",
       when(scoreOf(Model.DEEP), edit(Fact.Score.class, f -> flipLastBit(f, Feature.DEEP_RATIO)))),
+  SLOPE_OFF_BY_A_BIT("P2.*DEEP_TREND", flipLastBit(Feature.DEEP_TREND)),
+  WRONG_LATEST_PER_SHOP("P2.*DEEP_BALANCES", flipLastBit(Feature.DEEP_BALANCES)),
+  LAST_FOR_THIRD_LAST("P2.*DEEP_THIRD", confuse(Feature.DEEP_THIRD, Feature.DEEP_NEWEST)),
+  MONTH_WITHOUT_END("P2.*DEEP_MONTH", confuse(Feature.DEEP_MONTH, Feature.DEEP_TOTAL)),
+  UNFINISHED_MONTH_AS_WHOLE(
+      "P2.*DEEP_LAST_MONTH", confuse(Feature.DEEP_LAST_MONTH, Feature.DEEP_TOTAL)),
+  EXPORTED_PAGE_LOST("EXPORTS.*has \\[], not", edit(Fact.Export.class, f -> f.putArray("rows"))),
+  EXPORTED_PAGE_REPEATED("EXPORTS.*has \\[\\d+, ", edit(Fact.Export.class, f -> twice(f, "rows"))),
+  EXPORTED_VERSIONS_END_EARLY("EXPORTS.*has \\[], not", WideForgery::replaceEarlier),
   WRONG_OTHER_ENTITY("P4.*SHOP_TOTAL", misread(Feature.SHOP_TOTAL)),
   PARTS_OF_AN_OLDER_TICK("P4.*SHOP_TOTAL", WideForgery::acceptShopsRowsEarlier),
   OLD_SCORES_OF_SEVERAL_ENTITIES(
@@ -165,6 +174,33 @@ enum WideForgery {
         .filter(value -> value.get("feature").asString().equalsIgnoreCase(feature.name()))
         .filter(value -> value.has("value"))
         .forEach(value -> add(value, "value", 1));
+  }
+
+  /** Each read gives one feature the value of another. */
+  private static UnaryOperator<Op<?>> confuse(Feature wrong, Feature taken) {
+    return edit(
+        Fact.Read.class,
+        read -> valueOf(read, wrong).set("value", valueOf(read, taken).get("value")));
+  }
+
+  private static ObjectNode valueOf(ObjectNode read, Feature feature) {
+    return (ObjectNode)
+        read.get("values")
+            .valueStream()
+            .filter(value -> value.get("feature").asString().equalsIgnoreCase(feature.name()))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  /** For one microsecond before its replacement, an exported row no longer stands. */
+  private static Op<?> replaceEarlier(Op<?> op) {
+    Consumer<ObjectNode> edit =
+        f ->
+            f.get("rows")
+                .valueStream()
+                .filter(row -> row.get("until").asLong() != Long.MAX_VALUE)
+                .forEach(row -> add(row, "until", -1));
+    return edit(Fact.Export.class, edit).apply(op);
   }
 
   private static UnaryOperator<Op<?>> reverseBursts(boolean pipelined) {

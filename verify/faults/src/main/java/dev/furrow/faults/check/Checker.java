@@ -87,6 +87,7 @@ public final class Checker {
       writes.run(oracle);
       values.run();
       OrderCheck.run(history, findings);
+      ExportCheck.run(history, findings, oracle);
       for (Feed feed : Feed.values()) {
         new LagCheck(history, findings, feed).run(oracle);
       }
@@ -120,6 +121,8 @@ public final class Checker {
               "canarymove",
               "canarycall",
               "batch_fed score",
+              "export",
+              "export of versions",
               "auditlog"));
     }
     if (history.began().wide() && history.began().kafka()) {
@@ -178,7 +181,7 @@ public final class Checker {
       case Fact.Batch batch -> batch.patch() ? "patch" : "load";
       case Fact.Burst burst -> burst.pipelined() ? "pipelined writes" : "asynchronous writes";
       case Fact.AddedScore _ -> "added score";
-
+      case Fact.Export export -> export.versions() ? "export of versions" : "export";
       case Fact.FeedScore score -> score.degraded() ? "degraded score" : "feed score";
       case Fact.Tally tally when tally.value() == null -> "tally across a gap";
       case Fact.Tally tally -> tally.degraded() ? "degraded tally" : "whole tally";

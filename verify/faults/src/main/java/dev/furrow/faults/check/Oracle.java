@@ -49,8 +49,7 @@ final class Oracle {
   /** An identity's visible amount from each instant on; null while there is none. */
   private record Course(long time, long id, NavigableMap<Long, @Nullable Long> amounts) {
     @Nullable Long at(long instant) {
-      var entry = amounts.floorEntry(instant);
-      return entry == null ? null : entry.getValue();
+      return Oracle.at(amounts, instant);
     }
   }
 
@@ -145,6 +144,11 @@ final class Oracle {
     return streamed == null ? null : streamed.amount();
   }
 
+  static @Nullable Long at(NavigableMap<Long, @Nullable Long> amounts, long instant) {
+    var entry = amounts.floorEntry(instant);
+    return entry == null ? null : entry.getValue();
+  }
+
   Answer read(Feature feature, int entity, long time, long instant) {
     return switch (feature) {
       case SHOP_TOTAL -> fromRows(feature, Feature.shopOf(entity), time, instant);
@@ -159,6 +163,8 @@ final class Oracle {
 
   private Answer fromRows(Feature feature, int entity, long time, long instant) {
     long first = windowStart(feature, time);
+    long end =
+        feature.kind == Feature.Kind.SUM_OF_LAST_MONTH ? Feature.monthStart(time, 0) - 1 : time;
     LongStream.Builder amounts = LongStream.builder();
     LongStream.Builder times = LongStream.builder();
     Long last = null;
@@ -168,7 +174,7 @@ final class Oracle {
     Course start = new Course(first, Long.MIN_VALUE, Collections.emptyNavigableMap());
     for (Course course :
         all.subList(-1 - Collections.binarySearch(all, start, IN_ORDER), all.size())) {
-      if (course.time() > time) {
+      if (course.time() > end) {
         break;
       }
       Long amount = course.at(instant);
@@ -181,7 +187,8 @@ final class Oracle {
     }
     return switch (feature.kind) {
       case COUNT -> Answer.of(amounts.build().count());
-      case SUM, HOPPING_SUM_OF_PRICES -> Answer.of(amounts.build().sum());
+      case SUM, HOPPING_SUM_OF_PRICES, SUM_OF_THIS_MONTH, SUM_OF_LAST_MONTH ->
+          Answer.of(amounts.build().sum());
       case MAX -> Answer.of(last == null ? null : amounts.build().max().orElseThrow());
       case FIRST -> Answer.of(last == null ? null : amounts.build().findFirst().orElseThrow());
       case DISTINCT_SHOPS, APPROX_SHOPS ->
@@ -194,6 +201,11 @@ final class Oracle {
           Answer.of(last == null ? null : Ranks.approxNinthDecile(amounts.build()));
       case COMMONEST_HOUR -> Answer.of(last == null ? null : Ranks.commonestHour(times.build()));
       case SUM_OF_NEWEST_FIVE -> Answer.of(Ranks.last(5, amounts.build()).sum());
+      case SUM_OF_EACH_SHOPS_NEWEST ->
+          Answer.of(Ranks.lastOfEachShop(amounts.build()).filter(amount -> amount % 3 != 0).sum());
+      case THIRD_LAST -> Answer.of(Ranks.thirdLast(amounts.build()));
+      case SLOPE ->
+          Answer.ofDouble(Exact.slope(times.build().toArray(), amounts.build().toArray()));
       case LAST -> Answer.of(last);
       case STORED ->
           last != null && feature.span != 0 && time - lastTime > feature.span
@@ -226,6 +238,8 @@ final class Oracle {
     return switch (feature.kind) {
       case STORED -> Long.MIN_VALUE;
       case HOPPING_SUM_OF_PRICES -> Math.floorDiv(time - feature.span, Feature.HOP) * Feature.HOP;
+      case SUM_OF_THIS_MONTH -> Feature.monthStart(time, 0);
+      case SUM_OF_LAST_MONTH -> Feature.monthStart(time, -1);
       case DERIVED -> Long.MAX_VALUE;
       default -> feature.span == 0 ? Long.MIN_VALUE : time - feature.span + 1;
     };
@@ -236,16 +250,29 @@ final class Oracle {
    */
   Map<Row.Identity, Long> visible(Table table, long from, long to, long instant) {
     Map<Row.Identity, Long> visible = new HashMap<>();
+    courses(table, from, to)
+        .forEach(
+            (identity, amounts) -> {
+              if (at(amounts, instant) instanceof Long amount) {
+                visible.put(identity, amount);
+              }
+            });
+    return visible;
+  }
+
+  /** Each identity's visible amount from each instant on, for times in {@code [from, to)}. */
+  Map<Row.Identity, NavigableMap<Long, @Nullable Long>> courses(Table table, long from, long to) {
+    Map<Row.Identity, NavigableMap<Long, @Nullable Long>> found = new HashMap<>();
     courses.forEach(
         (key, list) -> {
           for (Course course : key.table() == table ? list : List.<Course>of()) {
-            Long amount = from <= course.time() && course.time() < to ? course.at(instant) : null;
-            if (amount != null) {
-              visible.put(new Row.Identity(key.entity(), course.time(), course.id()), amount);
+            if (from <= course.time() && course.time() < to) {
+              found.put(
+                  new Row.Identity(key.entity(), course.time(), course.id()), course.amounts());
             }
           }
         });
-    return visible;
+    return found;
   }
 
   /** Whether a row with a time in {@code [from, to)} was written strictly between two instants. */

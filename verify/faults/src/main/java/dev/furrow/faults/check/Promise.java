@@ -44,6 +44,8 @@ public enum Promise {
   VIEW_DELETIONS,
   /** A table under {@code format: debezium} follows its database, row by row. */
   CHANGE_FEEDS,
+  /** An export has each row that stood at its instant once, or with versions at any before. */
+  EXPORTS,
   /** A monitor rolls each failing version back once, and never a sound one. */
   MONITORS,
   /** An error code means what the docs say: nothing stored, or the caller's own mistake. */

@@ -1,8 +1,12 @@
 package dev.furrow.faults.check;
 
 import dev.furrow.core.Times;
+import dev.furrow.faults.history.Row;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The aggregates that go by the order or frequency of one or more positive numbers. */
 final class Ranks {
@@ -29,6 +33,17 @@ final class Ranks {
       commonest = counts[hour] > counts[commonest] ? hour : commonest;
     }
     return commonest;
+  }
+
+  static @Nullable Long thirdLast(LongStream amounts) {
+    long[] all = amounts.toArray();
+    return all.length < 3 ? null : all[all.length - 3];
+  }
+
+  static LongStream lastOfEachShop(LongStream amounts) {
+    Map<String, Long> last = new HashMap<>();
+    amounts.forEachOrdered(amount -> last.put(Row.shop(amount), amount));
+    return last.values().stream().mapToLong(Long::longValue);
   }
 
   static LongStream last(int count, LongStream amounts) {

@@ -348,6 +348,14 @@ public sealed interface Fact {
   /** Training rows of {@link Feature#ARCHIVE}, at times from before it was imported. */
   record Simulation(long snapshot, List<TrainingRow> rows) implements Fact {}
 
+  /** A row of an export, which stood from {@code since} until just before {@code until}. */
+  record ExportedRow(Row row, long since, long until) {}
+
+  /** All pages of an export of the event times in {@code [from, to)}. */
+  record Export(
+      Table table, long from, long to, boolean versions, long instant, List<ExportedRow> rows)
+      implements Fact {}
+
   record GateResult(int version, boolean passed, long instant) implements Fact {}
 
   /** A promotion or rollback. What was not asked for or not answered is 0. */

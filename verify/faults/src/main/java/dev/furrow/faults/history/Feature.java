@@ -5,6 +5,7 @@ import static dev.furrow.core.Times.HOUR;
 import static dev.furrow.core.Times.SECOND;
 
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -41,6 +42,8 @@ public enum Feature {
   BUSY_SPREAD(Table.BUSY, "busy_tally@v1", Kind.VARIANCE_OF_PRICES, 20 * SECOND),
   BUSY_HIGH(Table.BUSY, "busy_tally@v1", Kind.NINTH_DECILE, 30 * SECOND),
   BUSY_LATEST(Table.BUSY, "busy_tally@v1", Kind.SUM_OF_NEWEST_FIVE, 30 * SECOND),
+  BUSY_TREND(Table.BUSY, "busy_tally@v1", Kind.SLOPE, 30 * SECOND),
+  BUSY_THIRD(Table.BUSY, "busy_tally@v1", Kind.THIRD_LAST, 30 * SECOND),
   DEEP_TOTAL(Table.DEEP, "deep_tally@v1", Kind.SUM, 0),
   DEEP_COUNT(Table.DEEP, "deep_tally@v1", Kind.COUNT, 2 * DAY),
   DEEP_HOUR(Table.DEEP, "deep_tally@v1", Kind.SUM, HOUR),
@@ -57,6 +60,11 @@ public enum Feature {
   DEEP_ABOUT_SHOPS(Table.DEEP, "deep_tally@v1", Kind.APPROX_SHOPS, 12 * HOUR),
   DEEP_USUAL_HOUR(Table.DEEP, "deep_tally@v1", Kind.COMMONEST_HOUR, DAY),
   DEEP_LATEST(Table.DEEP, "deep_tally@v1", Kind.SUM_OF_NEWEST_FIVE, 2 * DAY),
+  DEEP_BALANCES(Table.DEEP, "deep_tally@v1", Kind.SUM_OF_EACH_SHOPS_NEWEST, DAY),
+  DEEP_TREND(Table.DEEP, "deep_tally@v1", Kind.SLOPE, 12 * HOUR),
+  DEEP_THIRD(Table.DEEP, "deep_tally@v1", Kind.THIRD_LAST, 12 * HOUR),
+  DEEP_MONTH(Table.DEEP, "deep_tally@v1", Kind.SUM_OF_THIS_MONTH, 0),
+  DEEP_LAST_MONTH(Table.DEEP, "deep_tally@v1", Kind.SUM_OF_LAST_MONTH, 0),
   /** These take turns as the one feature of a view's next version, so summaries lack them. */
   ADDED_SUM(Table.DEEP, "added@v", Kind.SUM, 36 * HOUR),
   ADDED_PEAK(Table.DEEP, "added@v", Kind.MAX, 2 * DAY),
@@ -93,10 +101,16 @@ public enum Feature {
     APPROX_SHOPS,
     COMMONEST_HOUR,
     SUM_OF_NEWEST_FIVE,
+    /** A shop whose newest amount is a multiple of three counts for nothing. */
+    SUM_OF_EACH_SHOPS_NEWEST,
+    THIRD_LAST,
+    SUM_OF_THIS_MONTH,
+    SUM_OF_LAST_MONTH,
     STORED,
     HOPPING_SUM_OF_PRICES,
     SUM_OF_RATIOS,
     VARIANCE_OF_PRICES,
+    SLOPE,
     DERIVED;
 
     boolean isWhole() {
@@ -132,6 +146,12 @@ public enum Feature {
   /** The key of the second entity type that goes with an entity in every request. */
   public static int shopOf(int entity) {
     return (7 * entity + 5) % OWNERS;
+  }
+
+  /** The start of the month that is so many after the one that holds a time, in UTC. */
+  public static long monthStart(long time, int later) {
+    LocalDate day = LocalDate.ofEpochDay(Math.floorDiv(time, DAY));
+    return day.withDayOfMonth(1).plusMonths(later).toEpochDay() * DAY;
   }
 
   public boolean isDefinedAnew() {

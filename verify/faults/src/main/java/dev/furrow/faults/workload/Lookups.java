@@ -59,6 +59,10 @@ final class Lookups {
       repeat(earlier, route);
     } else if (choice == 20) {
       read(entity, 0, session.newest() + random.nextLong(SECOND), 0, route);
+    } else if (choice == 21 && session.wide) {
+      // Whatever the day of the run, its rows are then on either side of a month's end.
+      long instant = session.someInstant(random, readyAt);
+      read(entity, Feature.monthStart(instant, 1) - random.nextInt(2), instant, 0, route);
     } else {
       long instant = session.someInstant(random, readyAt);
       long time =

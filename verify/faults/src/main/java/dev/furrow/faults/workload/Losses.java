@@ -155,7 +155,7 @@ final class Losses implements AutoCloseable {
   }
 
   private void replay(String timeFormat, RandomGenerator random) {
-    session.apply("lossy.yaml", setUp.lossySource(timeFormat), random);
+    setUp.redefineLossySource(timeFormat, random);
     Map<String, ?> target = Map.of("target", Table.LOSSY.targetIn(session.run));
     session.insist("replay of rejects", Session.post("/v1/rejects/replay", target), random);
   }

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes to a restored cluster, lets it catch up with Kafka, and reads it back. */
 record Restoration(Session restored, long backedUpAt, RandomGenerator random) {
+  void confirm() {
+    Request confirm = Session.post("/v1/restore/confirm", Map.of("reason", "a drill"));
+    restored.insist("confirm restore", confirm, random);
+  }
+
   void run(@Nullable Ledger ledger) {
     restored.sawPresent(random);
     long now = restored.newest();

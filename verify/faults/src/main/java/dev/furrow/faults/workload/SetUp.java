@@ -101,6 +101,9 @@ final class SetUp {
 
   final boolean ranged;
 
+  /** No table with a topic was defined otherwise after this instant. */
+  volatile long topicRedefinedBy;
+
   SetUp(Session session, @Nullable String brokers, boolean ranged) {
     this.ranged = ranged;
     this.session = session;
@@ -144,7 +147,12 @@ final class SetUp {
     await("the backfills", () -> session.client.get("/v1/backfills").path("pending").isEmpty());
   }
 
-  String lossySource(String timeFormat) {
+  void redefineLossySource(String timeFormat, RandomGenerator random) {
+    session.apply("lossy.yaml", lossySource(timeFormat), random);
+    topicRedefinedBy = session.newest();
+  }
+
+  private String lossySource(String timeFormat) {
     return expand(LOSSY_SOURCE).formatted(timeFormat, brokers);
   }
 
@@ -152,7 +160,9 @@ final class SetUp {
   void declareRangesAnew() {
     String declared = expand("sources: [MAIN_STREAM]");
     for (String text : List.of(declared.replace(PARTITIONER, ""), declared)) {
-      session.client.apply(Map.of("topic.yaml", text));
+      topicRedefinedBy = Long.MAX_VALUE; // An apply that fails may still take effect.
+      session.saw(Session.time(session.client.apply(Map.of("topic.yaml", text)), "accepted_at"));
+      topicRedefinedBy = session.newest();
     }
   }
 
@@ -215,6 +225,11 @@ final class SetUp {
           case APPROX_SHOPS -> "approx_distinct, of: shop";
           case COMMONEST_HOUR -> "mode, of: 'event_time.getHours()'";
           case SUM_OF_NEWEST_FIVE -> "sum, of: amount, newest: 5";
+          case SUM_OF_EACH_SHOPS_NEWEST ->
+              "sum, of: amount, latest_per: shop, where: 'amount % 3 != 0'";
+          case THIRD_LAST -> "nth_last, n: 3, of: amount";
+          case SUM_OF_THIS_MONTH -> "sum, of: amount, window: month";
+          case SUM_OF_LAST_MONTH -> "sum, of: amount, window: 1mo, align: month";
           case SUM_OF_RATIOS -> "sum, of: ratio";
           case VARIANCE_OF_PRICES -> "variance, of: price";
           default -> feature.kind.name().toLowerCase(Locale.ROOT) + ", of: amount";

@@ -6,9 +6,6 @@ import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.Feature;
 import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Op;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,9 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.ipc.ArrowStreamReader;
 
 /** Builds training rows at the instants of real scores, and at times between instants. */
 final class TrainingSets {
@@ -147,21 +142,15 @@ final class TrainingSets {
   private List<Fact.TrainingRow> rows(
       byte[] arrow, Map<String, Feature> features, List<Label> labels) {
     List<Fact.TrainingRow> rows = new ArrayList<>();
-    try (var memory = new RootAllocator();
-        var reader = new ArrowStreamReader(new ByteArrayInputStream(arrow), memory)) {
-      while (reader.loadNextBatch()) {
-        VectorSchemaRoot batch = reader.getVectorSchemaRoot();
-        for (int row = 0; row < batch.getRowCount(); row++) {
+    ArrowRows.forEach(
+        arrow,
+        (batch, row) -> {
           Label label = labels.get(rows.size());
           List<Fact.Value> values = values(batch, row, features);
           boolean stale = Boolean.TRUE.equals(batch.getVector("_stale").getObject(row));
           boolean degraded = Boolean.TRUE.equals(batch.getVector("_degraded").getObject(row));
           rows.add(new Fact.TrainingRow(label.entity(), label.time(), values, stale, degraded));
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+        });
     if (rows.size() != labels.size()) {
       throw new IllegalStateException(
           rows.size() + " training rows for " + labels.size() + " labels");

@@ -42,6 +42,7 @@ public final class Workload implements AutoCloseable {
 
   private final Session session;
   private final SplittableRandom random;
+  private final SetUp setUp;
   private final @Nullable Topic topic;
   private final @Nullable Ledger ledger;
   private final @Nullable Feeds feeds;
@@ -75,7 +76,7 @@ public final class Workload implements AutoCloseable {
     this.brokers = brokers;
     session = new Session(run, intensity.wide(), config, recorder);
     random = new SplittableRandom(seed);
-    SetUp setUp = new SetUp(session, brokers, intensity.ranged());
+    setUp = new SetUp(session, brokers, intensity.ranged());
     topic = brokers == null ? null : new Topic(session, brokers, setUp);
     ledger = brokers == null || !session.wide ? null : new Ledger(session, brokers);
 
@@ -278,6 +279,7 @@ public final class Workload implements AutoCloseable {
     spawn(2, 80 * ease, own -> lookups.scoreOnAnyNode(Model.SEVERAL, own));
     spawn(1, 1000, training::buildSeveral);
     spawn(1, 500, new ScoreSets(session, lookups)::rescore);
+    spawn(1, 1000, new Exports(session, lookups)::next);
   }
 
   private void startDeep(int ease) {
@@ -397,9 +399,14 @@ public final class Workload implements AutoCloseable {
    */
   public void tryRestored(ClientConfig config, long backupInstant) {
     Audit audit = new Audit(session, random);
-    config.urls().forEach(url -> guarded(() -> audit.askAgain(url, backupInstant, lookups)));
     try (Session restored = new Session(session.run, session.wide, config, session.recorder)) {
-      guarded(() -> new Restoration(restored, backupInstant, random).run(ledger));
+      Restoration restoration = new Restoration(restored, backupInstant, random);
+      // Nothing else that the workload does may make a restore wait to be confirmed.
+      if (setUp.topicRedefinedBy > backupInstant) {
+        restoration.confirm();
+      }
+      config.urls().forEach(url -> guarded(() -> audit.askAgain(url, backupInstant, lookups)));
+      guarded(() -> restoration.run(ledger));
     }
   }
 
