@@ -34,13 +34,14 @@ class ShortMixTest {
     new LocalRun(dir, 1, 3, 0, MIX, MIX.size(), INTENSITY).record(file, System.err::println);
     History history = History.read(file);
 
-    Verdict verdict = Checker.check(history);
+    var checker = Checker.ofCopies(history);
+    Verdict verdict = checker.apply(history);
 
     System.err.println(verdict);
     assertThat(verdict.examples()).as("violations; the history and logs are in " + dir).isEmpty();
     assertThat(verdict.faults()).hasSameSizeAs(MIX);
     for (Forgery forgery : Forgery.values()) {
-      assertThat(Checker.check(forgery.of(history)).violations())
+      assertThat(checker.apply(forgery.of(history)).violations())
           .as("what the checker makes of " + forgery)
           .containsKey(forgery.breaks);
     }

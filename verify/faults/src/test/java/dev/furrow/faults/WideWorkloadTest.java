@@ -25,9 +25,10 @@ class WideWorkloadTest {
         .record(file, System.err::println);
     History history = History.read(file);
 
-    assertThat(Checker.check(history).examples()).as("violations; see " + dir).isEmpty();
+    var checker = Checker.ofCopies(history);
+    assertThat(checker.apply(history).examples()).as("violations; see " + dir).isEmpty();
     for (WideForgery forgery : WideForgery.values()) {
-      assertThat(Checker.check(forgery.of(history)).examples())
+      assertThat(checker.apply(forgery.of(history)).examples())
           .as("what the checker makes of " + forgery)
           .anyMatch(example -> example.matches(forgery.complaint + ".*"));
     }

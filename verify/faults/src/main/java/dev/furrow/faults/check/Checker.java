@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,6 +48,17 @@ public final class Checker {
   private Checker() {}
 
   public static Verdict check(History history) {
+    return check(history, new Oracle(history, false));
+  }
+
+  /** Judges edited copies of a history. Those with its rows share the oracle's work. */
+  public static Function<History, Verdict> ofCopies(History original) {
+    Oracle shared = new Oracle(original, true);
+    List<?> premises = Oracle.premises(original);
+    return copy -> Oracle.premises(copy).equals(premises) ? check(copy, shared) : check(copy);
+  }
+
+  private static Verdict check(History history, Oracle oracle) {
     Findings findings = new Findings();
     history
         .all(Fact.Incident.class)
@@ -77,7 +89,6 @@ public final class Checker {
     canaries.run();
     ScoreCheck scores = new ScoreCheck(history, findings);
     scores.run();
-    Oracle oracle = new Oracle(history);
     ValueCheck values = new ValueCheck(history, findings, oracle);
     WriteCheck writes = new WriteCheck(history, findings);
     writes.acknowledgedRowsAreReadable();

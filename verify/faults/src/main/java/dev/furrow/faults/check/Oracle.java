@@ -53,6 +53,8 @@ final class Oracle {
     }
   }
 
+  private record Question(Feature feature, int entity, long time, long instant) {}
+
   private record Key(Table table, int entity) {}
 
   private static final Comparator<Course> IN_ORDER =
@@ -61,7 +63,19 @@ final class Oracle {
   /** Each list is {@link #IN_ORDER}. */
   private final Map<Key, List<Course>> courses = new HashMap<>();
 
-  Oracle(History history) {
+  /** Null for a single check, where it would take much memory and save little. */
+  private final @Nullable Map<Question, Answer> answers;
+
+  /** All that an oracle knows of a history. */
+  static List<?> premises(History history) {
+    return List.of(
+        history.facts(Fact.StoredRows.class),
+        history.facts(Fact.Batch.class),
+        history.facts(Fact.Revert.class));
+  }
+
+  Oracle(History history, boolean remembers) {
+    answers = remembers ? new HashMap<>() : null;
     Map<Long, Long> reverts =
         history.facts(Fact.Revert.class).stream()
             .collect(Collectors.toMap(Fact.Revert::id, Fact.Revert::instant));
@@ -162,6 +176,15 @@ final class Oracle {
   }
 
   private Answer fromRows(Feature feature, int entity, long time, long instant) {
+    // A derived feature asks further questions, which computeIfAbsent forbids.
+    return answers == null || feature.kind == Feature.Kind.DERIVED
+        ? workOut(feature, entity, time, instant)
+        : answers.computeIfAbsent(
+            new Question(feature, entity, time, instant),
+            _ -> workOut(feature, entity, time, instant));
+  }
+
+  private Answer workOut(Feature feature, int entity, long time, long instant) {
     long first = windowStart(feature, time);
     long end =
         feature.kind == Feature.Kind.SUM_OF_LAST_MONTH ? Feature.monthStart(time, 0) - 1 : time;
