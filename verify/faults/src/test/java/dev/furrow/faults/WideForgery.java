@@ -79,7 +79,9 @@ enum WideForgery {
       "P2.*DEEP_LAST_MONTH", confuse(Feature.DEEP_LAST_MONTH, Feature.DEEP_TOTAL)),
   EXPORTED_PAGE_LOST("EXPORTS.*has \\[], not", edit(Fact.Export.class, f -> f.putArray("rows"))),
   EXPORTED_PAGE_REPEATED("EXPORTS.*has \\[\\d+, ", edit(Fact.Export.class, f -> twice(f, "rows"))),
-  EXPORTED_VERSIONS_END_EARLY("EXPORTS.*has \\[], not", WideForgery::replaceEarlier),
+  EXPORTED_VERSIONS_BACKDATED(
+      "EXPORTS.*it has",
+      edit(Fact.Export.class, f -> f.get("rows").forEach(row -> add(row, "since", -1)))),
   WRONG_OTHER_ENTITY("P4.*SHOP_TOTAL", misread(Feature.SHOP_TOTAL)),
   PARTS_OF_AN_OLDER_TICK("P4.*SHOP_TOTAL", WideForgery::acceptShopsRowsEarlier),
   OLD_SCORES_OF_SEVERAL_ENTITIES(
@@ -190,17 +192,6 @@ enum WideForgery {
             .filter(value -> value.get("feature").asString().equalsIgnoreCase(feature.name()))
             .findFirst()
             .orElseThrow();
-  }
-
-  /** For one microsecond before its replacement, an exported row no longer stands. */
-  private static Op<?> replaceEarlier(Op<?> op) {
-    Consumer<ObjectNode> edit =
-        f ->
-            f.get("rows")
-                .valueStream()
-                .filter(row -> row.get("until").asLong() != Long.MAX_VALUE)
-                .forEach(row -> add(row, "until", -1));
-    return edit(Fact.Export.class, edit).apply(op);
   }
 
   private static UnaryOperator<Op<?>> reverseBursts(boolean pipelined) {

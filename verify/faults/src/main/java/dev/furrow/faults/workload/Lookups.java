@@ -59,10 +59,6 @@ final class Lookups {
       repeat(earlier, route);
     } else if (choice == 20) {
       read(entity, 0, session.newest() + random.nextLong(SECOND), 0, route);
-    } else if (choice == 21 && session.wide) {
-      // Whatever the day of the run, its rows are then on either side of a month's end.
-      long instant = session.someInstant(random, readyAt);
-      read(entity, Feature.monthStart(instant, 1) - random.nextInt(2), instant, 0, route);
     } else {
       long instant = session.someInstant(random, readyAt);
       long time =
@@ -74,6 +70,14 @@ final class Lookups {
       Chores.Backfill backfill = chores.newestBackfill();
       read(entity, time, instant, instant >= backfill.definedAt() ? backfill.version() : 0, route);
     }
+  }
+
+  /** Reads on either side of the month's end, so that months count on any day of a run. */
+  void readAtMonthsEnd(int entity, RandomGenerator random) {
+    long instant = session.someInstant(random, readyAt);
+    long end = Feature.monthStart(instant, 1);
+    read(entity, end - 1, instant, 0, request -> request);
+    read(entity, end, instant, 0, request -> request);
   }
 
   void repeat(Fact.Read earlier, UnaryOperator<Request> route) {

@@ -289,6 +289,7 @@ public final class Workload implements AutoCloseable {
     spawn(1, 25_000, own -> added.next(() -> stopping, own));
     spawn(3, 20 * ease, own -> lookups.scoreDeep(deep.entity(own), own));
     spawn(1, 50 * ease, own -> added.score(deep.entity(own), own));
+    spawn(1, 1000, own -> lookups.readAtMonthsEnd(deep.entity(own), own));
     spawn(1, 2000, _ -> new NodeMetrics(session).scrapeAll());
   }
 
