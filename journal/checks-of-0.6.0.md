@@ -49,10 +49,12 @@ The first kind of run is a black-box recorder with an oracle of its own, whose n
 | `a260a015` | 1 | `GovernanceRunTest`, beside a load average of 200 | Passed, but it does not judge availability. A frozen node paused writes for 21 s there. |
 | `58e5f855` | 7102 | `local --erasures`, wide, with `KILL`, `PAUSE`, `KILL_ALL`, `SPLIT`, `SLOW_NODE` and `OVERLOAD` | Passed, with 83,694 scores over several entities. Its flood was never refused, so it was no overload. |
 | `d0f488d9` | 71003 | Recorder, with power cuts in a split, in the nightly job, of all nodes, and with an old disk | Passed, 112,469 calls. The split took 80 s to heal on crowded cores. |
-| `f81d8bc5` | 7103 | `local --archive --ranged`, wide, on four nodes, with empty, old and slow disks, a drain, and a killed broker; with the optimising compiler | **Failed** in its restore, by an error of the checker, and was stopped there. The workload had redefined a table after the restore point, so the new cluster rightly refused the old token until it was confirmed. The history before the restore passes. Still to do: `--archive` should await a restore point after the clients have stopped, as `--governance` does. |
+| `f81d8bc5` | 7103 | `local --archive --ranged`, wide, on four nodes, with empty, old and slow disks, a drain, and a killed broker; with the optimising compiler | **Failed** in its restore, by an error of the checker, and was stopped there. The workload had redefined a table after the restore point, so the new cluster rightly refused the old token until it was confirmed. The history before the restore passes. The checker now confirms a restore, but only if it redefined such a table since. Restoring a later, quiet instant would have tested less. |
 | `482d666e4` | 71004 | Recorder, with power cuts | Stopped unjudged. On three crowded cores a split finished one of four shards in 3.5 minutes. On eight cores it took 17 s. |
 | `482d666e4` | 71005 | Recorder, with power cuts | Passed, 129,711 calls. The nodes ignored 30 unreadable checkpoint files. |
 | `482d666e4` | 7104 | `local`, with seven kinds of fault | Passed |
+| `482d666e4` | 81001 | Recorder, with seven partitions, broken links and kills, on four saturated cores and heaps of 320 MB | **Failed** to heal in 120 s after a kill, and writes paused for 10 s. Primaries moved in a circle, 15 times in 80 s, with no node down or slow. `bc155f96f` answers that. No value was wrong in 128,614 calls. |
+| `482d666e4` | 8101 | `local --archive --erasures --ranged`, wide, with five faults on those cores | **Failed** to finish a split in 2 minutes; it took 6, while the registry changed its leader 14 times. No live fold served a read. The 988,576 values, 113 exports and the restore passed. |
 
 ## Values, and the scripts of earlier bugs
 
@@ -76,6 +78,7 @@ The first kind of run is a black-box recorder with an oracle of its own, whose n
 | `b2d697f7` | 1 | Sums, extremes and variances around ±2^24, where the vector kernels end, in tails, spills and summaries; with that compiler | Passed, 20,250 values |
 | `d0f488d9` | 3 | The real connector in 21 shapes, and random transactions | The first two wrong values are gone. **Failed** three: the `DEFAULT`, and two in which one of two rows with one id is deleted. |
 | `d0f488d9` | 4 | Four stops and crashes of Connect amid updates of the same rows | Passed. A repeated change has the same `sequence`. |
+| `663fc45cf` | 1 | The real connector in 33 shapes: unlogged changes, shared ids and dates | Ended twice by my error, since partitions had no topics. Then **failed** nine, [as below](#the-heartbeat-that-reports-unlogged-changes). Twelve random series of shared ids passed. |
 
 Earlier bugs have 221 scripts on real processes, of which three are about speed under overload and were left to others. The cores did not allow all the rest, and 134 have passed, on `9eca426e`, `b2d697f7` or `f81d8bc5`.
 Seventeen declare flattened feeds, and so needed a new set-up. Six of those now use `format: debezium`, and no longer accept a refusal. Ten run at level 5, and one dropped a line. All 17 pass, but that one first failed at level 5, where its rule does not apply.
@@ -88,6 +91,28 @@ Under the new format, the real connector's 15 cases equal SQL, and only the stop
 | A busy borrower, twice, and a pile of status calls | Their set-up could not score the busy borrower on starved cores. A rollback there took 9 s. |
 | Four with flattened feeds, before they were adapted | `apply` refused them, as it should. |
 
+### The heartbeat that reports unlogged changes
+
+| At `663fc45cf` | Gave |
+|---|---|
+| The connector's role is under row security | **A wrong value:** 100 for 9,100 |
+| One transaction detaches a partition, deletes from it and attaches it | **A wrong value:** 9,100 for 100 |
+| One transaction updates a table between `SET UNLOGGED` and `SET LOGGED`, or under another name | **A wrong value** each: 9,100 for 2 |
+| A column is renamed, rewritten and renamed back, over three heartbeats | **A wrong value:** 9,100 for 18,200 |
+| A whole partitioned table is truncated; a new partition gets a row at once; `SET NOT NULL` stands beside another column's rewrite | A table that is stale for nothing |
+| A `timestamp(6)` from the last hours of 1969 | A reject, although the schema states its unit |
+
+## Two trials from outside
+
+Both went by the guides alone, at `482d666e4`, on three nodes and a SeaweedFS.
+
+| Trial | Verdict |
+|---|---|
+| A partitioned Delta table in a bucket, with deletions and updates, to a gated XGBoost champion, and back to SQL on its decisions | It works. The training set equals SQL, and so does what each decision saw, asked of an export's versions after a patch. Two steps failed by my script's errors. |
+| A credit model of 14 features on Berka's 30,200 transactions, with 22,985 generated rows of its loans | All 583,940 values equal DuckDB's: in training, a month `ago`, with hindsight, after the nightly job and as drafts. The rows have corrections, retractions and nulls, and the labels lie on month ends, a leap day and changes of the clocks. Ten bad definitions were refused with their cause. |
+
+The first found **a wrong value:** an export with `--versions` could be imported, and `replaced_at` was ignored with a note. No page listed the columns of exported decisions, and the README still denied exports and months.
+
 ## A second reading of loosened tests
 
 | Test | Change since 0.5.0 | Verdict |
@@ -99,6 +124,8 @@ Under the new format, the real connector's 15 cases equal SQL, and only the stop
 | `BenchTest` | The frozen node's requests are counted as exempt, and the slow p99 is the whole run's. | The count has the same bounds. The p99 is a little looser, since any slow phase would pass it, but the exempt phase has no p99 to ask for. |
 | `SlowSyncsTest` | Deleted with its class. | `SlowNodesTest` has the slow disk, the single pause and the machine that is slow throughout, under seeds. `UnfitLeaderTest` replaces a slow leader, but feeds it a made-up wait. Only `SLOW_DISK` slows real syncs, and no test runs it. |
 
+A later tester read the first two again, and agrees. With about 161 bytes written, the floor of 128 fails a meter that leaves out any one of the three writes. It would also fail a store that met the target of 120, and must then be derived anew.
+
 ## What the checker learnt
 
 | New | The lie that was planted and caught |
@@ -107,6 +134,11 @@ Under the new format, the real connector's 15 cases equal SQL, and only the stop
 | `SLOW_NODE` | A refused score, and a pause of 4 s |
 | `OVERLOAD` | A stale score in the flood, a refusal 3 s after it, and a pause of 4 s |
 | Scores over several entities | Another entity's part that lacks the last 100 ms; a score over 5 s old |
+| `slope`, `latest_per`, `nth_last` and months | A slope and a sum that are off by one bit; the last value for the third last; a month that never ends; an unfinished month as a whole one |
+| Exports | Lost pages; repeated pages; versions that begin a microsecond early |
 
 The two new faults are among the usual ones, so a seed now draws other faults than under 0.5.0. Name `--kinds` to repeat an old run.
 A mirror's check judges each row of each entity as the check of deletions judges an account, so it needed no oracle of its own. The price is that the made-up database rests while a reset is swept, since a row may then count beside its later self.
+
+The eight new lies first took `WideWorkloadTest` to 497 CPU-seconds, since each forged history was judged from nothing. Those that keep the rows now share the oracle's answers, and it takes 159, where 177 was recorded before. These are single runs on a crowded machine.
+One run in between missed the endless month, since reads at a month's end were left to chance. A client of their own now makes them.
