@@ -24,6 +24,9 @@ public record Rounds(long origin, boolean flushes) {
   /** By then nearly all of yesterday's events have come. */
   private static final long FIRST_OF_DAY = 30 * Times.MINUTE;
 
+  /** So that a save for another reason is not followed by a tiny one. */
+  private static final long LEAST_SAVE_WAIT = 10 * Times.SECOND;
+
   /** Ids fill each third of a round by halving, so 3, 6, 12, 24 or more are spread evenly. */
   public static Rounds of(int shard) {
     long third = LENGTH / 3;
@@ -44,6 +47,19 @@ public record Rounds(long origin, boolean flushes) {
   /** The first flush of all copies that has a row accepted at a time. */
   public long flushOf(long time) {
     return flushes ? endOf(time, LENGTH) : Times.NEVER;
+  }
+
+  /**
+   * When a store saves the late rows that it has had since a time. Shards take turns within each
+   * minute, since all get such rows at once, and would otherwise all save at once for good.
+   */
+  public long saveOf(long lateRowsSince) {
+    if (!flushes) {
+      return lateRowsSince + Times.MINUTE;
+    }
+    long turn = (long) ((double) Math.floorMod(origin, LENGTH) / LENGTH * Times.MINUTE);
+    long earliest = lateRowsSince + LEAST_SAVE_WAIT;
+    return earliest + Math.floorMod(turn - earliest, Times.MINUTE);
   }
 
   public long servedUntil(long asOf) {

@@ -45,9 +45,6 @@ import org.jspecify.annotations.Nullable;
  * only between two instants, so what is on disk is always everything up to some time.
  */
 public final class LogApplier {
-  /** Until a save has looked a late row up, each read of its entity has to. */
-  private static final long LONGEST_DOUBT = Times.MINUTE;
-
   private final Tables tables;
   private final Loads loads;
   private final Rounds rounds;
@@ -323,7 +320,8 @@ public final class LogApplier {
     if (time > readableAt) {
       endRoundBy(time);
       readableAt = time;
-      if (time - LONGEST_DOUBT > lateRowsSince) {
+      // Until a save has looked a late row up, each read of its entity has to.
+      if (lateRowsSince != Times.NEVER && time > rounds.saveOf(lateRowsSince)) {
         var _ = request(false);
       }
       freezeIfRequested();

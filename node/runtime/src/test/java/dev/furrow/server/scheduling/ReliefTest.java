@@ -24,7 +24,7 @@ class ReliefTest {
 
   @Test
   void aLoopPassesOnPartOfABurstAndNothingElse() throws Exception {
-    EventLoop home = crew.loopOf(0);
+    EventLoop home = (EventLoop) loops.group().iterator().next();
     while (!crew.loopOf(1).equals(home)) {
       Thread.sleep(20);
     }
