@@ -76,6 +76,9 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
   /** Flushes, unless a flush that has begun has every row accepted by a readable time. */
   CompletableFuture<Progress> flushThrough(long time);
 
+  /** Has this store write before the node's others, until that flush or save of its own ends. */
+  CompletableFuture<Progress> aheadOfOthers(CompletableFuture<Progress> flush);
+
   /**
    * Closes the streamed runs that are flushed, as one run that is never merged with open ones, and
    * merges each load. Closed runs then merge in the background. Routine compaction needs no call.

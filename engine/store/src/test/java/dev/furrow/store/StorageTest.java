@@ -14,6 +14,7 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.engine.FolderStore;
 import dev.furrow.store.engine.Reader;
+import dev.furrow.store.engine.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -70,6 +72,31 @@ class StorageTest {
       assertThat(harness.store.flushed().position()).isGreaterThan(500);
       await().until(() -> harness.store.stats().segments() < 10);
     }
+  }
+
+  @Test
+  void aFlushThatIsAwaitedGoesBeforeThoseInLine() {
+    CompletableFuture<Void> disk = new CompletableFuture<>();
+    List<Integer> tablesWritten = new CopyOnWriteArrayList<>();
+    SegmentHook hook =
+        segment -> {
+          tablesWritten.add(segment.tableId() - TABLE);
+          disk.join();
+        };
+    try (Storage storage = new Storage(64 << 20, 1, hook)) {
+      List<CompletableFuture<Progress>> flushes = new ArrayList<>();
+      for (int shard = 0; shard < 4; shard++) {
+        Harness copy = new Harness(folder.resolve("" + shard), storage);
+        copy.write(TABLE + shard, 0, TYPES, List.of(Written.row(1L, 1L, 1L, 1L)));
+        CompletableFuture<Progress> flush = copy.store.flush();
+        flushes.add(shard == 3 ? copy.store.aheadOfOthers(flush) : flush);
+        await().until(() -> !tablesWritten.isEmpty());
+      }
+      disk.complete(null);
+      flushes.forEach(CompletableFuture::join);
+    }
+
+    assertThat(tablesWritten.stream().filter(shard -> shard >= 0)).containsExactly(0, 3, 1, 2);
   }
 
   /** A heap dump showed about 12 KiB for each such table. */

@@ -15,8 +15,13 @@ import java.util.Map;
 
 /** Proposes the next steps of the splits that are wanted. The registry checks that each is safe. */
 public final class Splitter {
-  /** A child's first writer waits for as long as it lags. */
+  /**
+   * A child's first writer waits for as long as it lags, so it may add only this to its parent's.
+   */
   private static final long READY_LAG_MILLIS = 200;
+
+  /** Busy nodes may always lag somewhat, and more so while they apply a shard three times. */
+  private static final long MOST_LAG_MILLIS = 2_000;
 
   /** A closed shard goes on answering the nodes that have yet to hear of its split. */
   private static final long LINGER = 2 * Times.SECOND;
@@ -67,17 +72,24 @@ public final class Splitter {
   /** Whether the children keep up wherever the parent does, and that is enough to take writes. */
   private boolean isReady(ShardPlacement parent) {
     List<String> able =
-        parent.members().stream().filter(node -> keepsUp(node, parent.shard())).toList();
+        parent.members().stream()
+            .filter(node -> lag(node, parent.shard()) <= MOST_LAG_MILLIS)
+            .toList();
     return able.size() >= parent.majority()
         && able.contains(parent.primary())
         && catalog.shardMap().childrenOf(parent.shard()).stream()
-            .allMatch(child -> able.stream().allMatch(node -> keepsUp(node, child)));
+            .allMatch(child -> able.stream().allMatch(node -> keepsUp(node, child, parent)));
   }
 
-  private boolean keepsUp(String node, int shard) {
-    return roster.report(node, shard) instanceof ShardReport report
-        && report.healthy()
-        && report.lagMillis() <= READY_LAG_MILLIS;
+  private boolean keepsUp(String node, int child, ShardPlacement parent) {
+    return lag(node, child) <= lag(node, parent.shard()) + READY_LAG_MILLIS;
+  }
+
+  /** Endless for a copy that is not healthy. */
+  private long lag(String node, int shard) {
+    return roster.report(node, shard) instanceof ShardReport report && report.healthy()
+        ? report.lagMillis()
+        : Long.MAX_VALUE;
   }
 
   private PlacementStep.ReleaseRetiring holders(int child) {

@@ -59,6 +59,20 @@ class PlacerTest {
   }
 
   @Test
+  void aSplitGoesOnWhileAllCopiesLagAlikeButWaitsForAChildThatLagsMore() {
+    var cluster = new PlacedCluster(3, 0, 2);
+    cluster.lags.putAll(Map.of("n0", 400L, "n1", 400L, "n2", 400L));
+    cluster.isLate = (node, shard) -> node.equals("n2") && shard == 5;
+    cluster.apply(new Command.SplitShards(4));
+    cluster.run(ofSeconds(10));
+    assertThat(cluster.placements()).hasSize(3);
+
+    cluster.isLate = (_, _) -> false;
+    cluster.run(ofSeconds(1));
+    assertThat(cluster.placements()).hasSize(4);
+  }
+
+  @Test
   void theFirstPlacementWaitsWhileNodesKeepComingUp() {
     var cluster = new PlacedCluster(12, 3, 48, 3, ofSeconds(2));
     assertThat(spread(cluster, cluster::led)).isZero();

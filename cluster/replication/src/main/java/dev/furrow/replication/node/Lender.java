@@ -74,7 +74,7 @@ final class Lender implements Leases {
     // The peer replays whatever the snapshot lacks, which may be a GiB of the log.
     var _ =
         store
-            .save()
+            .aheadOfOthers(store.save())
             .exceptionally(_ -> null)
             .completeOnTimeout(null, SAVE_WAIT_MILLIS, MILLISECONDS)
             .join();

@@ -107,6 +107,7 @@ final class StoreFolder implements CopyStore {
   private volatile @Nullable Generation serving;
   private volatile boolean leftovers;
   private @Nullable Generation superseded;
+  private long flushedForChildren;
 
   StoreFolder(int shard, Path folder, Shared node) {
     this.shard = shard;
@@ -349,17 +350,24 @@ final class StoreFolder implements CopyStore {
                         verify(node.storage(), node.peers().catalog(), partial, names::contains)));
   }
 
-  /** The flush spares both children a copy of the parent's tails. */
   @Override
   public Progress fork(CopyStore parent, long position) throws IOException {
-    ShardStore source = ((StoreFolder) parent).readable();
-    if (source == null
-        || Futures.await(source.flushThrough(source.readableAt()).orTimeout(5, TimeUnit.MINUTES))
-                .position()
-            <= position) {
+    return addGeneration(((StoreFolder) parent).flushedBeyond(position)::forkInto);
+  }
+
+  /** The flush spares both children a copy of the tails, and one serves them both. */
+  private synchronized ShardStore flushedBeyond(long position) throws IOException {
+    ShardStore store = readable();
+    if (store != null
+        && (flushedForChildren <= position || store.flushed().position() <= position)) {
+      CompletableFuture<Progress> flush =
+          store.aheadOfOthers(store.flushThrough(store.readableAt()));
+      flushedForChildren = Futures.await(flush.orTimeout(5, TimeUnit.MINUTES)).position();
+    }
+    if (store == null || flushedForChildren <= position) {
       throw new IOException("the parent has no newer store");
     }
-    return addGeneration(source::forkInto);
+    return store;
   }
 
   /** Opens the store in a folder, and reads every checksum of some of its files at least. */

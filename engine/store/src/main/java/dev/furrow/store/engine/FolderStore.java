@@ -72,6 +72,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ public final class FolderStore implements ShardStore {
   private final Tables tables;
   private final StoreJobs jobs = new StoreJobs(health);
   private final AtomicBoolean closed = new AtomicBoolean();
+  private final AtomicInteger awaiters = new AtomicInteger();
 
   private final Segments segments;
   private final LogApplier applier;
@@ -124,7 +126,8 @@ public final class FolderStore implements ShardStore {
             storage.upkeep(),
             storage.archive(),
             storage.fileBytes());
-    Flusher flusher = new Flusher(segments, jobs, health, loads, storage.flushThreads());
+    Flusher flusher =
+        new Flusher(segments, jobs, health, loads, storage.flushThreads(() -> awaiters.get() > 0));
     applier =
         new LogApplier(segments.state(), tables, loads, rounds, flusher, storage.budget(), health);
     try {
@@ -243,6 +246,13 @@ public final class FolderStore implements ShardStore {
         .thenComposeAsync(
             last ->
                 segments.flushedTime() >= time ? CompletableFuture.completedFuture(last) : flush());
+  }
+
+  @Override
+  public CompletableFuture<Progress> aheadOfOthers(CompletableFuture<Progress> flush) {
+    awaiters.incrementAndGet();
+    // A copy, since a caller that stops waiting would otherwise skip the count.
+    return flush.whenComplete((_, _) -> awaiters.decrementAndGet()).copy();
   }
 
   @Override

@@ -59,6 +59,7 @@ public final class Storage implements AutoCloseable {
   private final Map<Integer, LoadCache> loadCaches = new ConcurrentHashMap<>();
   private volatile ArchiveCache archive = ArchiveCache.none();
   private final ThreadPoolExecutor flushThreads;
+  private final FlushLine flushLine;
   private final ExecutorService mergeThreads;
   private final ExecutorService longMergeThreads;
 
@@ -88,6 +89,7 @@ public final class Storage implements AutoCloseable {
             threads, threads, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), daemons("flush"));
     // One that a yielding thread started would yield too, for good.
     flushThreads.prestartAllCoreThreads();
+    flushLine = new FlushLine(flushThreads);
     mergeThreads = Background.UPKEEP.pool("store-merge", threads);
     longMergeThreads = Background.UPKEEP.pool("store-long-merge", (threads + 1) / 2);
     ageingThread = Background.BULK.pool("store-ageing", 1);
@@ -251,8 +253,8 @@ public final class Storage implements AutoCloseable {
     return hook;
   }
 
-  Executor flushThreads() {
-    Executor threads = upkeep.counting(flushThreads);
+  Executor flushThreads(BooleanSupplier isAwaited) {
+    Executor threads = upkeep.counting(flushLine.entrance(isAwaited));
     return job -> threads.execute(() -> Background.UPKEEP.run(budget::isRunningOut, job));
   }
 
