@@ -17,6 +17,13 @@ CREATE TABLE IF NOT EXISTS furrow.followed (
   PRIMARY KEY (publication, schema_name, table_name)
 );
 
+-- It sends nothing. PostgreSQL refuses SET UNLOGGED for a table that a publication names, and a
+-- transaction that sets it and takes it back would look like a VACUUM FULL.
+DO $$ BEGIN
+  CREATE PUBLICATION furrow_keeps_logged WITH (publish = '');
+EXCEPTION WHEN duplicate_object THEN NULL;
+END $$;
+
 -- A table and all below it. pg_partition_tree would wait for a migration's lock.
 CREATE OR REPLACE FUNCTION furrow.family(root oid) RETURNS SETOF pg_class
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -31,8 +38,12 @@ RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT jsonb_build_object(
     'id', t.oid,
     'is_partitioned', t.relkind = 'p',
+    -- A row type's version changes with its table's name.
+    'naming', (SELECT xmin::text FROM pg_type WHERE oid = t.reltype),
     'files', (SELECT coalesce(jsonb_object_agg(oid, relfilenode), '{}')
               FROM furrow.family(t.oid) WHERE relkind <> 'p'),
+    'links', (SELECT coalesce(jsonb_object_agg(inhrelid, link.xmin::text), '{}')
+              FROM furrow.family(t.oid) part JOIN pg_inherits link ON inhparent = part.oid),
     'columns', (SELECT coalesce(jsonb_object_agg(attname, jsonb_build_object(
                   'number', attnum,
                   'version', a.xmin::text,
@@ -46,6 +57,8 @@ RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
                     FROM pg_publication p
                     LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = t.oid
                     WHERE pubname = publication),
+    'guard', (SELECT r.oid FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid
+              WHERE pubname = 'furrow_keeps_logged' AND prrelid = t.oid),
     'fault', CASE
       WHEN EXISTS (SELECT FROM furrow.family(t.oid) WHERE relkind <> 'p' AND relreplident <> 'f')
         THEN 'lacked REPLICA IDENTITY FULL, which furrow.follow sets'
@@ -81,18 +94,22 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
       WHEN new IS NULL THEN 'did not exist'
       WHEN new ->> 'fault' IS NOT NULL THEN new ->> 'fault'
       WHEN old -> 'id' IS DISTINCT FROM new -> 'id' THEN 'was replaced by another of its name'
+      WHEN old -> 'naming' <> new -> 'naming' THEN 'was renamed, or given to another owner'
       WHEN old ->> 'publication' <> new ->> 'publication' THEN 'had its publication altered'
-      WHEN EXISTS (SELECT FROM files WHERE has IS NULL) THEN 'lost a partition'
+      WHEN new ->> 'guard' IS NULL OR old -> 'guard' <> new -> 'guard'
+        THEN 'was not in furrow_keeps_logged, where furrow.follow puts it'
+      WHEN NOT new -> 'links' @> (old -> 'links') OR EXISTS (SELECT FROM files WHERE has IS NULL)
+        THEN 'lost a partition, if only for a while'
       WHEN EXISTS (SELECT FROM files
                    WHERE CASE WHEN was IS NULL THEN pg_relation_size(id) > 0 END)
         THEN 'gained a partition that had rows'
-      -- Only the TRUNCATE of a whole table is sent.
+      -- Only the TRUNCATE of a whole table is sent, and furrow.truncated excuses that.
       WHEN happened AND (new -> 'is_partitioned')::boolean
         THEN 'had a partition truncated or rewritten'
       END AS what
     FROM rewrite
     UNION ALL
-    SELECT name, CASE
+    SELECT alias, CASE
       WHEN old -> 'columns' -> name -> 'number' <> has -> 'number'
         THEN 'was replaced by another of its name'
       WHEN was IS NULL THEN CASE WHEN (has -> 'is_filled')::boolean OR happened
@@ -105,6 +122,10 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     LEFT JOIN LATERAL (
       SELECT value AS was FROM jsonb_each(old -> 'columns')
       WHERE value -> 'number' = has -> 'number' ORDER BY key = name DESC LIMIT 1) renamed ON true
+    -- A definition may know the column by any name that it has had.
+    CROSS JOIN LATERAL (
+      SELECT name AS alias UNION
+      SELECT key FROM jsonb_each(old -> 'columns') WHERE value -> 'number' = has -> 'number') names
     WHERE old -> 'id' = new -> 'id') found
   WHERE what IS NOT NULL
 $$;
@@ -149,6 +170,17 @@ BEGIN
   FOR part IN SELECT oid FROM furrow.family(target) WHERE relreplident <> 'f' LOOP
     EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', part);
   END LOOP;
+  IF NOT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+                 WHERE pubname = 'furrow_keeps_logged' AND prrelid = target) THEN
+    EXECUTE format('ALTER PUBLICATION furrow_keeps_logged ADD TABLE ONLY %s', target);
+    EXECUTE format('CREATE OR REPLACE TRIGGER furrow_truncated AFTER TRUNCATE ON %s
+                    EXECUTE FUNCTION furrow.truncated()', target);
+  END IF;
+  -- A partition that is empty now brings no rows, whatever it holds by the next heartbeat.
+  UPDATE furrow.followed SET shape = jsonb_set(shape, '{files}', (
+      SELECT coalesce(jsonb_object_agg(oid, relfilenode), '{}') FROM furrow.family(target)
+      WHERE relkind <> 'p' AND pg_relation_size(oid) = 0) || (shape -> 'files'))
+  WHERE (shape ->> 'id')::oid = target;
   INSERT INTO furrow.followed
   SELECT publication, nspname, relname, furrow.shape(publication, nspname, relname),
          jsonb_build_object('', furrow.change('began to be followed'))
@@ -163,6 +195,17 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   UPDATE furrow.followed SET shape = furrow.shape(publication, schema_name, table_name), changes = '{}'
   FROM pg_class t JOIN pg_namespace n ON n.oid = relnamespace
   WHERE t.oid = target AND (schema_name, table_name) = (nspname, relname)
+$$;
+
+-- A TRUNCATE is sent, and ends all earlier rows, so nothing before it matters.
+CREATE OR REPLACE FUNCTION furrow.truncated() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM furrow.vouch(TG_RELID) FROM furrow.followed
+  WHERE (schema_name, table_name) = (TG_TABLE_SCHEMA, TG_TABLE_NAME)
+  HAVING bool_and(furrow.shape(publication, schema_name, table_name) ->> 'fault' IS NULL);
+  RETURN NULL;
+END
 $$;
 
 REVOKE ALL ON FUNCTION furrow.heartbeat FROM PUBLIC;

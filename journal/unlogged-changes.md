@@ -22,7 +22,11 @@ The database's clock is put on the connector's by the least delay that any heart
 
 **Row security** came from a tester (a model): a connector's own role took a snapshot of only the rows that a policy showed it, and 9,100 was a plain 100. The heartbeat runs in that role's session, so it reports that too.
 
-**What it can't see.** A setting that is changed and put back between two heartbeats leaves the catalogs as they were, but for a transaction id that every `GRANT` changes too.
+**Changes that are put back** between two heartbeats were my blind spot, and the same tester got four wrong values from them: a partition that is detached, cleaned and attached, a table or a column under another name, and `SET UNLOGGED`.
+The first two leave a new transaction id in `pg_inherits` and `pg_type`. A column's change now counts under every name that it has had. The last looks like `VACUUM FULL`, so a publication that sends nothing has PostgreSQL refuse it.
+The tester also found a partitioned table's `TRUNCATE`, and a new partition's first row, stale for nothing. A trigger and `furrow.follow` now record those in their own transactions.
+
+**What it can't see.** A replica identity that is changed and put back leaves only a transaction id that every `GRANT` changes too. It matters only under a constant `DEFAULT` time.
 MySQL, Oracle and SQL Server have no such function yet. Their connectors publish DDL, which could be read; none of them has been run here.
 
-**Tests.** Seven `UNLOGGED` cases of `DebeziumChangesTest`, and three migrations that must stay unmarked.
+**Tests.** Eight `UNLOGGED` cases of `DebeziumChangesTest`, and three migrations that must stay unmarked.

@@ -2,6 +2,7 @@ package dev.furrow.acceptance.debezium;
 
 import static dev.furrow.acceptance.debezium.Pipeline.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.client.ReadRequest;
@@ -83,7 +84,11 @@ class DebeziumChangesTest {
     NULL_WITH_DEFAULT("UPDATE @ SET amount = NULL WHERE id = 1"),
     UPDATE_AFTER_LOAD("UPDATE @ SET amount = 90 WHERE id = 1"),
     DELETION_AFTER_LOAD("DELETE FROM @ WHERE id = 1"),
-    UNLOGGED_REWRITE("ALTER TABLE @ ALTER amount TYPE numeric(12, 2) USING amount / 100"),
+    UNLOGGED_REWRITE(
+        """
+        ALTER TABLE @ RENAME amount TO aside; SELECT furrow.heartbeat();
+        ALTER TABLE @ ALTER aside TYPE numeric(12, 2) USING aside / 100; SELECT furrow.heartbeat();
+        ALTER TABLE @ RENAME aside TO amount"""),
     UNLOGGED_COLUMN_SWAP(
         """
         ALTER TABLE @ ADD cents numeric(12, 2); UPDATE @ SET cents = amount * 100;
@@ -97,7 +102,12 @@ class DebeziumChangesTest {
         """
         ALTER TABLE @ REPLICA IDENTITY DEFAULT, ALTER at SET DEFAULT '2020-01-01Z', ALTER borrower SET DEFAULT 3;
         DELETE FROM @ WHERE id = 1"""),
-    UNLOGGED_PARTITION("DROP TABLE @_low"),
+    UNLOGGED_PARTITION(
+        """
+        BEGIN; ALTER TABLE @ DETACH PARTITION @_low; DELETE FROM @_low;
+        ALTER TABLE @ ATTACH PARTITION @_low FOR VALUES FROM (0) TO (2); COMMIT"""),
+    UNLOGGED_UNDER_ANOTHER_NAME(
+        "BEGIN; ALTER TABLE @ RENAME TO aside; DELETE FROM bank.aside; ALTER TABLE bank.aside RENAME TO unlogged_under_another_name; COMMIT"),
     UNLOGGED_PARTITIONS_TRUNCATE("TRUNCATE @_low"),
     UNLOGGED_ATTACHMENT(
         """
@@ -106,7 +116,7 @@ class DebeziumChangesTest {
     NEW_PARTITION(
         """
         BEGIN; CREATE TABLE @_high PARTITION OF @ FOR VALUES FROM (50) TO (60); SELECT furrow.follow('@'); COMMIT;
-        SELECT furrow.heartbeat(); INSERT INTO @ VALUES (50, 3, now() - interval '1 day', 7)"""),
+        INSERT INTO @ VALUES (50, 3, now() - interval '1 day', 7)"""),
     UNSEEN_INSERT("INSERT INTO @ VALUES (4, 1, now(), 7)"),
     UNSEEN_DELETION("DELETE FROM @ WHERE id = 1"),
     UNSEEN_EMPTYING("DELETE FROM @");
@@ -118,7 +128,7 @@ class DebeziumChangesTest {
     }
 
     boolean isPartitioned() {
-      return name().contains("PARTITION") || this == UNLOGGED_ATTACHMENT;
+      return name().contains("PARTITION") || this == REFILLED || this == UNLOGGED_ATTACHMENT;
     }
 
     /** Whether it is made while the connector is stopped, and never sent. */
@@ -215,6 +225,13 @@ class DebeziumChangesTest {
     rival.join();
 
     table.assertEqualsSql(Times.wallClock());
+  }
+
+  @Order(2)
+  @Test
+  void aFollowedTableCannotStopLoggingForAMoment() {
+    assertThatThrownBy(() -> TABLES.get(Change.DECIMALS).sql("ALTER TABLE @ SET UNLOGGED"))
+        .hasMessageContaining("part of a publication");
   }
 
   @Order(2)
