@@ -2,11 +2,15 @@ package dev.furrow.features;
 
 import dev.furrow.catalog.definitions.WindowLength;
 import dev.furrow.catalog.tables.Retention;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.features.fold.Checkpoint;
 import dev.furrow.features.fold.Effort;
 import dev.furrow.features.fold.Fold;
 import dev.furrow.features.fold.FoldPlan;
+import dev.furrow.features.fold.ManyGroups;
+import dev.furrow.features.fold.SharedFold;
 import dev.furrow.features.legacy.UpgradeRules;
 import dev.furrow.store.NulledKeys;
 import dev.furrow.store.Sight;
@@ -109,7 +113,11 @@ final class Aggregates {
             || (!foldLive(stretch, read, sight)
                 && (summary == null || !foldSummary(summary, stretch, read, sight))
                 && !foldSwept(stretch, read, sight))) {
-          foldRows(stretch, read, sight, unpurged);
+          if (scan.fold().hasGroups() && unpurged.isEmpty()) {
+            foldGroups(stretch, read, sight);
+          } else {
+            foldRows(stretch, read, sight, unpurged, /* stopsAtManyGroups= */ false);
+          }
         }
         erasedKeys.judgeAggregates(scan.tableId(), stretch.start, stretch.end, read, sight, mode);
         markIncomplete(stretch, read, knownAt, sight);
@@ -232,7 +240,39 @@ final class Aggregates {
     return true;
   }
 
-  private void foldRows(Stretch of, Read read, Sight sight, NulledKeys unpurged) {
+  /** A key with more groups than a checkpoint holds is busy, however few its events. */
+  private void foldGroups(Stretch of, Read read, Sight sight) {
+    boolean mayBeLive =
+        of.mode == Modes.AS_SERVED && !read.wasErased() && busyKeys.isRecent(read, sight);
+    try {
+      foldRows(of, read, sight, NulledKeys.NONE, mayBeLive);
+    } catch (ManyGroups _) {
+      foldManyGroups(of, read, sight);
+    }
+  }
+
+  private void foldManyGroups(Stretch of, Read read, Sight sight) {
+    int tableId = of.scan.tableId();
+    EntityEvents events = reader.follow(read.store(), tableId, read.entity(), sight);
+    SharedFold live = busyKeys.adopt(of.scan.fold(), tableId, events, read, sight);
+    if (live != null) {
+      live.buildAtOnce();
+      if (foldLive(of, read, sight)) {
+        return;
+      }
+    }
+    try {
+      foldRows(of, read, sight, NulledKeys.NONE, /* stopsAtManyGroups= */ false);
+    } catch (FurrowException e) {
+      if (live != null && e.code() == ErrorCode.TOO_LARGE) {
+        live.refuseAfter(sight.acceptedBy(), e);
+      }
+      throw e;
+    }
+  }
+
+  private void foldRows(
+      Stretch of, Read read, Sight sight, NulledKeys unpurged, boolean stopsAtManyGroups) {
     long began = read.sweep() == null ? 0 : System.nanoTime();
     int slices = findRows(of, read, sight);
     busyKeys.judge(reader, slices, of.scan.tableId(), read, sight);
@@ -248,6 +288,9 @@ final class Aggregates {
               || slice.block().time(slice.to() - 1) >= of.start;
     }
     fold.begin(of.scan.fold(), of.end);
+    if (stopsAtManyGroups) {
+      fold.partials().stopAtManyGroups();
+    }
     for (int i = slices - 1; i >= 0; i--) {
       fold.add(reader.slice(i));
     }

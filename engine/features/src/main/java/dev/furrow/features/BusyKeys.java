@@ -114,7 +114,7 @@ public final class BusyKeys {
     }
   }
 
-  private boolean isRecent(Read read, Sight sight) {
+  boolean isRecent(Read read, Sight sight) {
     return sight.acceptedBy() >= read.store().readableAt() - limits.recent;
   }
 
@@ -134,6 +134,24 @@ public final class BusyKeys {
     return useOf(plan, events, read, sight) instanceof Use use
         && folds.getIfPresent(use) instanceof SharedFold shared
         && shared.isReady();
+  }
+
+  /** The live fold for a read that has met very many groups, whose key is busy from now on. */
+  @Nullable SharedFold adopt(
+      FoldPlan plan, int tableId, EntityEvents events, Read read, Sight sight) {
+    return useOf(plan, events, read, sight) instanceof Use use
+            && enter(tableId, read.entity(), use.era).era.equals(use.era)
+        ? foldOf(use)
+        : null;
+  }
+
+  private SharedFold foldOf(Use use) {
+    return folds.get(
+        use,
+        _ ->
+            new SharedFold(
+                use.plan,
+                use.plan.hasGroups() ? limits.each.forGroups(limits.bytes / 4) : limits.each));
   }
 
   private @Nullable Use useOf(FoldPlan plan, EntityEvents events, Read read, Sight sight) {
@@ -164,7 +182,7 @@ public final class BusyKeys {
     if (!busy.era.equals(use.era)) {
       return false;
     }
-    SharedFold shared = folds.get(use, _ -> new SharedFold(plan, limits.each));
+    SharedFold shared = foldOf(use);
     long foldBytes = shared.bytes();
     long logBytes = busy.log.bytes();
     try {

@@ -14,6 +14,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.features.fold.LiveFold;
 import dev.furrow.store.engine.Reader;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -119,20 +120,30 @@ class AggregatesTest {
   @Test
   void aDealersLoansAreKeptLiveAndTooManyAreRefused() {
     Plan plan = define("count, latest_per: type, where: online");
-    BusyKeys keys = Shard.busyFrom(1000, 16 << 20);
-    Evaluator live = new Evaluator(Reader.waiting(), () -> {}, () -> {}, keys);
+    // No number of events makes it busy, and a live fold takes in few at a time.
+    LiveFold.Sizes sizes = new LiveFold.Sizes(64, 4_096, 1 << 20);
+    BusyKeys keys =
+        new BusyKeys(new BusyKeys.Limits(Integer.MAX_VALUE, Integer.MAX_VALUE, 0, 1 << 28, sizes));
+    AtomicInteger heavyWork = new AtomicInteger();
+    Evaluator live = new Evaluator(Reader.waiting(), () -> {}, heavyWork::incrementAndGet, keys);
     streamLoans(0, 50_000, 50_000);
+    shard.flush();
     for (int closed = 0; closed < 40; closed++) {
       assertThat(read(live, plan)).containsExactly(Integer.toString(50_000 - closed));
       stream(-closed - 1, START + 1, "'type': 'loan%d', 'online': false".formatted(1000 * closed));
     }
-    assertThat(keys.scans()).isGreaterThan(35);
+    assertThat(keys.scans()).isEqualTo(40);
+    assertThat(heavyWork).hasValue(0);
 
     for (int from = 50_000; from <= 200_000; from += 50_000) {
       streamLoans(from, from + 50_000, Integer.MAX_VALUE);
     }
-    assertThatThrownBy(() -> read(live, plan))
-        .hasMessageContaining("over 200000 values for `latest_per`");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      heavyWork.set(0);
+      assertThatThrownBy(() -> read(live, plan))
+          .hasMessageContaining("over 200000 values for `latest_per`");
+    }
+    assertThat(heavyWork).as("the work of the second refusal").hasValue(0);
   }
 
   private void streamLoans(int from, int to, int loans) {

@@ -43,6 +43,7 @@ public final class FoldPlan {
   private final long[] presetCells;
 
   private final int setCount;
+  private final boolean hasGroups;
 
   /** For the cell of each set of strings, their column. */
   private final Int2ObjectMap<Expr> textColumns = new Int2ObjectOpenHashMap<>();
@@ -96,6 +97,7 @@ public final class FoldPlan {
             .toArray();
     setCount = sets;
     partials = List.copyOf(needs);
+    hasGroups = needs.stream().anyMatch(need -> need.measure().kind() == Measure.Kind.LATEST);
     narrowSteps = new NarrowSteps(slots, cellCount);
     otherSteps =
         WindowSteps.of(
@@ -188,6 +190,11 @@ public final class FoldPlan {
 
   Circuit circuit() {
     return circuit;
+  }
+
+  /** Whether it has a {@code latest_per}. */
+  public boolean hasGroups() {
+    return hasGroups;
   }
 
   public int windowCount() {

@@ -94,6 +94,9 @@ final class LatestPerValue extends Choice {
       }
       return;
     }
+    if (latest.size() > MAX_IN_CHECKPOINT && fold.partials().stopsAtManyGroups()) {
+      throw new ManyGroups();
+    }
     long held = fold.partials().addGroups(weight);
     if (held > MAX_GROUPS) {
       throw new FurrowException(

@@ -47,7 +47,19 @@ public final class LiveFold {
    * @param stretchRows about the least that are read again to make up for a lost row
    * @param buildRows how many one read takes in, besides as many as it would have to fold anyway
    */
-  public record Sizes(int stretchRows, int buildRows, long maxBytes) {}
+  public record Sizes(int stretchRows, int buildRows, long maxBytes) {
+    /** The least that a group takes, with its row. */
+    private static final int GROUP_BYTES = 150;
+
+    /**
+     * For a plan with a {@code latest_per}, which copies a row for each group. It must not hold
+     * more groups than a replay may.
+     */
+    public Sizes forGroups(long room) {
+      return new Sizes(
+          stretchRows, buildRows, Math.min(room, (long) GROUP_BYTES * LatestPerValue.MAX_GROUPS));
+    }
+  }
 
   /** Where a fold learns what acceptance time does to its rows. */
   public interface Changes {
@@ -217,7 +229,8 @@ public final class LiveFold {
         int first = stretches.at(builtFrom - 1) - sizes.buildRows / sizes.stretchRows;
         long from = Math.max(earliest, stretches.from(Math.max(0, first)));
         List<Slice> rows = between(from, Math.min(builtFrom, end.at()));
-        take(rows, window -> starts[window].at(), GAINED);
+        // With the newest first, a measure that seeks those copies no others.
+        take(rows.reversed(), window -> starts[window].at(), GAINED);
         builtFrom = from;
         left -= rowsIn(rows);
       }

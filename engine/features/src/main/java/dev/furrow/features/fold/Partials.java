@@ -24,6 +24,7 @@ public final class Partials {
   private List<Need> needs = List.of();
   private long idleBytes;
   private long groups;
+  private boolean stopsAtManyGroups;
   private FoldAllowance allowance = new FoldAllowance(COUNTING_BYTES);
   private @Nullable Fold second;
 
@@ -65,6 +66,7 @@ public final class Partials {
     }
     needs = next;
     groups = 0;
+    stopsAtManyGroups = false;
     for (int i = 0; i < next.size(); i++) {
       Need need = next.get(i);
       Partial partial = idleOf(need).poll();
@@ -112,6 +114,15 @@ public final class Partials {
   /** If so, one is dropped as soon as it is too large for a page. */
   boolean areOnlySaved() {
     return areOnlySaved;
+  }
+
+  /** Has the fold that has just begun stop at a {@code latest_per} that no checkpoint can hold. */
+  public void stopAtManyGroups() {
+    stopsAtManyGroups = true;
+  }
+
+  boolean stopsAtManyGroups() {
+    return stopsAtManyGroups;
   }
 
   /** Adds to the groups that all its {@link LatestPerValue}s hold, and returns their number. */

@@ -1,5 +1,6 @@
 package dev.furrow.features.fold;
 
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.store.pacing.Background;
 import dev.furrow.store.read.EntityEvents;
@@ -18,6 +19,8 @@ public final class SharedFold {
   private static final long CHECK_MICROS = 20_000;
   private static final long REST_WHEN_TOO_LARGE = 10 * Times.MINUTE;
 
+  private static final long REFUSAL_HOLDS = 10 * Times.SECOND;
+
   private final FoldPlan plan;
   private final LiveFold.Sizes sizes;
   private final ReentrantLock turn = new ReentrantLock();
@@ -26,6 +29,10 @@ public final class SharedFold {
   private volatile boolean isReady;
   private volatile boolean isWorthWaitingFor = true;
   private volatile long bytes;
+  private volatile boolean buildsAtOnce;
+  private volatile @Nullable Refusal refusal;
+
+  private record Refusal(long asOf, FurrowException cause) {}
 
   public SharedFold(FoldPlan plan, LiveFold.Sizes sizes) {
     this.plan = plan;
@@ -41,9 +48,26 @@ public final class SharedFold {
     return bytes;
   }
 
+  /** Says that no checkpoint has the plan's groups, so that folding is no faster than building. */
+  public void buildAtOnce() {
+    buildsAtOnce = true;
+  }
+
+  /**
+   * Has the reads of the next seconds refused as one was, without their finding the cause again.
+   */
+  public void refuseAfter(long asOf, FurrowException cause) {
+    refusal = new Refusal(asOf, cause);
+  }
+
   /** Returns whether the fold has its results. */
   public boolean finish(Fold fold, EntityEvents events, ChangeLog log, long time, long asOf) {
     Effort effort = fold.partials().effort();
+    if (refusal instanceof Refusal(long since, FurrowException cause)
+        && asOf >= since
+        && asOf < since + REFUSAL_HOLDS) {
+      throw new FurrowException(cause.code(), String.valueOf(cause.getMessage()));
+    }
     if (isTooLarge(asOf, effort)) {
       return false;
     }
@@ -73,7 +97,10 @@ public final class SharedFold {
       live = new LiveFold(plan, sizes, events, time, asOf);
       isWorthWaitingFor = live.isWorthWaitingFor();
     }
-    LiveFold.Result result = live.finish(fold, events, log, time, asOf);
+    LiveFold.Result result;
+    do {
+      result = live.finish(fold, events, log, time, asOf);
+    } while (result == LiveFold.Result.BUILDING && buildsAtOnce);
     if (result == LiveFold.Result.SPOILT || result == LiveFold.Result.TOO_LARGE) {
       live = null;
       restsUntil = result == LiveFold.Result.SPOILT ? restsUntil : asOf + REST_WHEN_TOO_LARGE;
@@ -93,7 +120,7 @@ public final class SharedFold {
 
   private boolean takeTurn(Effort effort) {
     try {
-      if (!isReady && !isWorthWaitingFor) {
+      if (!isReady && !isWorthWaitingFor && !buildsAtOnce) {
         return turn.tryLock();
       }
       for (long wait = TURN_MICROS;

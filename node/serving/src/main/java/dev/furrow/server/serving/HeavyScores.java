@@ -41,7 +41,7 @@ final class HeavyScores {
 
   static FurrowException refusal() {
     return FurrowException.refused(
-        "this entity has too many different values for an exact count_distinct, mode or percentile"
+        "this entity has too many different values for an exact count_distinct, mode, percentile or latest_per"
             + " in a live score; use approx_distinct or approx_percentile, "
             + "or give a Furrow-Timeout of over 5 s");
   }
