@@ -144,14 +144,6 @@ public final class LongReads {
       long winner,
       NulledKeys nulled,
       Predicate<RowVersion> visitor) {
-    int only = versions.from();
-    if (versions.to() == only + 1 && !versions.hasMorePieces()) {
-      if (!versions.isAccepted(only)) {
-        return true;
-      }
-      var _ = nulled.applyTo(versions.rows(), only);
-      return visitor.test(versions.copy(entity, only, winner == 0));
-    }
     long place = 0;
     do {
       List<RowVersion> found = new ArrayList<>();
