@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,15 +176,10 @@ public final class Frequencies extends Partial {
     if (!settle()) {
       return false;
     }
-    int start = tail.size();
     int[] coded = numbersOf(/* areUncoded= */ false);
-    IntArrays.unstableSort(coded, (a, b) -> Long.compare(counts.key(a), counts.key(b)));
-    tail.varint(coded.length);
-    for (int i = 0; i < coded.length; i++) {
-      tail.varint(counts.key(coded[i]) - (i == 0 ? 0 : counts.key(coded[i - 1])));
-      tail.varint(counts.count(coded[i]));
-    }
-    int[] texts = numbersOf(/* areUncoded= */ true);
+    int[] texts = uncoded.bytes() == 0 ? IntArrays.EMPTY_ARRAY : numbersOf(/* areUncoded= */ true);
+    int start = tail.size();
+    counts.save(coded, tail);
     IntArrays.unstableSort(texts, (a, b) -> textOf(counts.key(a)).compareTo(textOf(counts.key(b))));
     tail.varint(texts.length);
     for (int number : texts) {
@@ -197,9 +191,14 @@ public final class Frequencies extends Partial {
   }
 
   private int[] numbersOf(boolean areUncoded) {
-    return IntStream.rangeClosed(1, counts.countWaiting())
-        .filter(number -> counts.count(number) > 0 && isUncoded(counts.key(number)) == areUncoded)
-        .toArray();
+    int[] numbers = new int[counts.countWaiting()];
+    int found = 0;
+    for (int number = 1; number <= numbers.length; number++) {
+      if (counts.count(number) > 0 && isUncoded(counts.key(number)) == areUncoded) {
+        numbers[found++] = number;
+      }
+    }
+    return IntArrays.setLength(numbers, found);
   }
 
   @Override

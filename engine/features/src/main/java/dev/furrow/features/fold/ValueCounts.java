@@ -1,6 +1,7 @@
 package dev.furrow.features.fold;
 
 import dev.furrow.store.bytes.Buffer;
+import dev.furrow.store.bytes.RadixSort;
 import java.util.Arrays;
 
 /**
@@ -76,6 +77,18 @@ final class ValueCounts {
   void add(long key, int count) {
     enter(key, count);
     total += count;
+  }
+
+  /** Saves how many some counted keys are, and then those as {@link #addSaved} takes them. */
+  void save(int[] chosen, Buffer out) {
+    RadixSort.byKeys(chosen, keys);
+    out.varint(chosen.length);
+    long last = 0;
+    for (int number : chosen) {
+      out.varint(keys[number] - last);
+      out.varint(counts[number]);
+      last = keys[number];
+    }
   }
 
   /** Adds so many ascending keys, each saved as its distance from the last and then its count. */

@@ -5,12 +5,11 @@ import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.block.LoneRows;
 import dev.furrow.store.block.Part;
 import dev.furrow.store.bytes.Buffer;
+import dev.furrow.store.bytes.RadixSort;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 
 /** Visits the entities that a memory table had when the cursor was made, and perhaps later ones. */
 final class MemTableCursor implements Part.Cursor {
-  private static final int RADIX = 1 << Byte.SIZE;
   private static final long END = 1L << Integer.SIZE;
 
   /** One that has skipped wants only a page of keys, and sorts so many at first. */
@@ -48,29 +47,8 @@ final class MemTableCursor implements Part.Cursor {
     entries = restFrom == 0 ? entities.entries() : entities.entriesBetween(restFrom, end);
     restFrom = end;
     index = 0;
-    sortByHighHalves();
+    entries = RadixSort.byHighHalves(entries);
     orderTies();
-  }
-
-  /** A radix sort, without sign. Comparing random hashes mispredicts half of the branches. */
-  private void sortByHighHalves() {
-    long[] sorted = new long[entries.length];
-    int[] starts = new int[RADIX + 1];
-    for (int shift = Integer.SIZE; shift < Long.SIZE; shift += Byte.SIZE) {
-      Arrays.fill(starts, 0);
-      for (long entry : entries) {
-        starts[((int) (entry >>> shift) & (RADIX - 1)) + 1]++;
-      }
-      for (int digit = 1; digit < RADIX; digit++) {
-        starts[digit] += starts[digit - 1];
-      }
-      for (long entry : entries) {
-        sorted[starts[(int) (entry >>> shift) & (RADIX - 1)]++] = entry;
-      }
-      long[] spare = entries;
-      entries = sorted;
-      sorted = spare;
-    }
   }
 
   private void orderTies() {
