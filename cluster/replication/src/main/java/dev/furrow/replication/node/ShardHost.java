@@ -83,7 +83,8 @@ public final class ShardHost implements Shards, AutoCloseable {
   /**
    * A host's settings.
    *
-   * @param retainedLogBytes how much log to keep for peers that return; beyond it they copy a store
+   * @param retainedLogBytes how much log to keep for peers that return
+   * @param absenceKept how long it may grow beyond that for one; afterwards that copies a store
    * @param queuedBytes how many bytes of streamed writes may wait on this node, and as many staged
    * @param auditInterval how often each copy is scrubbed and compared with the others
    * @param tick the shortest time between two cuts
@@ -91,6 +92,7 @@ public final class ShardHost implements Shards, AutoCloseable {
    */
   public record Options(
       long retainedLogBytes,
+      Duration absenceKept,
       long queuedBytes,
       Duration auditInterval,
       Duration tick,
@@ -98,7 +100,8 @@ public final class ShardHost implements Shards, AutoCloseable {
       Seed.@Nullable Source seeds) {
     public static Options defaults(Duration tick, Seed.@Nullable Source seeds) {
       long queued = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
-      return new Options(1 << 30, queued, Duration.ofDays(7), tick, Disk.REAL, seeds);
+      return new Options(
+          1 << 30, Duration.ofMinutes(10), queued, Duration.ofDays(7), tick, Disk.REAL, seeds);
     }
   }
 
@@ -166,7 +169,7 @@ public final class ShardHost implements Shards, AutoCloseable {
     wal =
         new WriteAheadLog(
             walFolder, options.retainedLogBytes(), options.tick(), options.disk(), this::onSync);
-    replicas = new Replicas(new RealEnvironment(processId), shardsOnDisk());
+    replicas = new Replicas(new RealEnvironment(processId), shardsOnDisk(), options.absenceKept());
     packer = new EntryPacker(replicas::write);
     IntSupplier shardCount = () -> peers.catalog().placements().size();
     queuedStreamed = new ShardBudget(options.queuedBytes(), shardCount);

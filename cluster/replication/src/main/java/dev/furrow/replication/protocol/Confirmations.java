@@ -93,6 +93,12 @@ final class Confirmations {
     return overdue.at() < time ? List.of() : List.copyOf(late);
   }
 
+  /** Whether a late member lacks more than so many entries, or has not said what it has. */
+  boolean isAnyBehindBy(long entries) {
+    return late.stream()
+        .anyMatch(member -> !synced.containsKey(member) || onMajority - syncedAt(member) > entries);
+  }
+
   private void raiseDurable() {
     long everywhere = onMajority;
     for (String member : members) {

@@ -11,6 +11,9 @@ final class Leadership {
   private static final long GIVE_UP_MILLIS = 10_000;
   private static final long LATELY_MILLIS = 1_000;
 
+  /** Some seconds of a stream, which the log's usual allowance has. */
+  private static final long FEW_ENTRIES = 128;
+
   private final int shard;
   private final int epoch;
   private final List<String> members;
@@ -93,6 +96,10 @@ final class Leadership {
 
   List<String> lateMembers() {
     return confirmations.lateSince(environment.nowMillis() - LATELY_MILLIS);
+  }
+
+  boolean hasMemberFarBehind() {
+    return confirmations.isAnyBehindBy(FEW_ENTRIES);
   }
 
   private boolean hasLackedMajorityFor(long millis) {

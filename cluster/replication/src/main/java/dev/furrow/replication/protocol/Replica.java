@@ -262,6 +262,10 @@ final class Replica {
         .map(now -> tap.after(position, time, maxBytes, now, applier.flushed()));
   }
 
+  boolean hasMemberFarBehind() {
+    return takesWrites() && leadership != null && leadership.hasMemberFarBehind();
+  }
+
   void requestFlush() {
     applier.requestFlush();
   }

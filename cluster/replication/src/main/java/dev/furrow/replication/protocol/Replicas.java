@@ -2,6 +2,8 @@ package dev.furrow.replication.protocol;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.Cut;
+import dev.furrow.catalog.shards.DiskRoom;
+import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Salvage;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.shards.ShardReport;
@@ -12,6 +14,7 @@ import dev.furrow.replication.AcceptedLog;
 import dev.furrow.replication.CopyStatus;
 import dev.furrow.replication.Receipt;
 import dev.furrow.store.Progress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -40,13 +43,18 @@ public final class Replicas implements Journal.Recovery {
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final FlushTurns flushTurns = new FlushTurns();
   private final UnshippedLog unshipped;
+  private final UnfetchedLog unfetched;
   private @Nullable Catalog catalog;
   private long trimAt;
 
-  /** Takes the shards that have files on disk, so that those no longer wanted get deleted. */
-  public Replicas(Environment environment, Collection<Integer> shardsOnDisk) {
+  /**
+   * @param shardsOnDisk those that have files, so that any no longer wanted get deleted
+   * @param absenceKept how long the journal grows for a member that is away or behind
+   */
+  public Replicas(Environment environment, Collection<Integer> shardsOnDisk, Duration absenceKept) {
     this.environment = environment;
-    unshipped = new UnshippedLog(environment.node(), replicas);
+    unshipped = new UnshippedLog(replicas);
+    unfetched = new UnfetchedLog(replicas.values(), absenceKept.toMillis());
     shardsOnDisk.forEach(this::replica);
   }
 
@@ -202,13 +210,22 @@ public final class Replicas implements Journal.Recovery {
                 journal.isExcessAwaited(),
                 environment.nowMillis());
     due.forEach(shard -> replica(shard).requestFlush());
-    long through =
-        catalog == null
-            ? excess
-            : unshipped.allowsTrimThrough(excess, catalog, journal.isFailing());
+    long through = catalog == null ? excess : unwantedThrough(excess, catalog, journal);
     for (Journal.Stretch gone : journal.trim(through, needed.build().sorted().toArray())) {
       replicas.values().forEach(replica -> replica.log().trimmed(gone));
     }
+  }
+
+  /** The newest record of the excess that neither the archive nor an absent member is to get. */
+  private long unwantedThrough(long excess, Catalog now, Journal journal) {
+    boolean mayGrow =
+        !journal.isFailing()
+            && now.findNode(environment.node()) instanceof NodeRecord own
+            && own.disk() == DiskRoom.AMPLE;
+    long shipped = unshipped.allowsTrimThrough(excess, now, mayGrow);
+    return unfetched.isKept(excess, mayGrow && !journal.isExcessAwaited(), environment.nowMillis())
+        ? 0
+        : shipped;
   }
 
   public List<ShardReport> reports() {

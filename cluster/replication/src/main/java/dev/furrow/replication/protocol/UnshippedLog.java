@@ -1,8 +1,6 @@
 package dev.furrow.replication.protocol;
 
 import dev.furrow.catalog.Catalog;
-import dev.furrow.catalog.shards.DiskRoom;
-import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.backup.ArchiveSettings;
 import java.util.Map;
 
@@ -12,18 +10,16 @@ import java.util.Map;
  */
 final class UnshippedLog {
   /** Each has about a hundred bytes on the heap, and together they may take a tenth of it. */
-  private static final long MOST_RECORDS = Runtime.getRuntime().maxMemory() / 1_000;
+  static final long MOST_RECORDS = Runtime.getRuntime().maxMemory() / 1_000;
 
   private static final long NO_RECORD = Long.MAX_VALUE;
 
-  private final String node;
   private final Map<Integer, Replica> replicas;
   private Map<Integer, Long> shipped = Map.of();
   private long oldest = NO_RECORD;
   private boolean hasGivenUp;
 
-  UnshippedLog(String node, Map<Integer, Replica> replicas) {
-    this.node = node;
+  UnshippedLog(Map<Integer, Replica> replicas) {
     this.replicas = replicas;
   }
 
@@ -36,7 +32,7 @@ final class UnshippedLog {
   }
 
   /** The newest record that may go, of those up to {@code excess}. */
-  long allowsTrimThrough(long excess, Catalog catalog, boolean journalFails) {
+  long allowsTrimThrough(long excess, Catalog catalog, boolean mayGrow) {
     if (hasGivenUp || !isWantedBy(catalog)) {
       return excess;
     }
@@ -52,11 +48,7 @@ final class UnshippedLog {
               .min()
               .orElse(NO_RECORD);
     }
-    boolean hasRoom =
-        !journalFails
-            && excess - oldest < MOST_RECORDS
-            && catalog.findNode(node) instanceof NodeRecord own
-            && own.disk() == DiskRoom.AMPLE;
+    boolean hasRoom = mayGrow && excess - oldest < MOST_RECORDS;
     // What follows a hole is of no use.
     hasGivenUp = oldest <= excess && !hasRoom;
     return hasGivenUp ? excess : Math.min(excess, oldest - 1);

@@ -63,6 +63,7 @@ final class HostCluster implements AutoCloseable {
   private long lastProcessId;
 
   long retainedLogBytes = 1 << 30;
+  Duration absenceKept = Duration.ZERO;
   long queuedBytes = 128 << 20;
   Duration auditInterval = Duration.ofDays(1);
   final AtomicLong clockAhead = new AtomicLong();
@@ -97,7 +98,13 @@ final class HostCluster implements AutoCloseable {
     var storage = new Storage(256 << 20, 1, SegmentHook.NONE);
     var options =
         new ShardHost.Options(
-            retainedLogBytes, queuedBytes, auditInterval, Duration.ofMillis(25), disk(name), null);
+            retainedLogBytes,
+            absenceKept,
+            queuedBytes,
+            auditInterval,
+            Duration.ofMillis(25),
+            disk(name),
+            null);
     long id = ++lastProcessId;
     var host = new ShardHost(name, id, dataOf(name), transport, storage, () -> {}, options);
     host.start();

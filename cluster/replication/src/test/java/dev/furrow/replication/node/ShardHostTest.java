@@ -350,6 +350,46 @@ class ShardHostTest {
   }
 
   @Test
+  void aPrimaryKeepsItsLogForAMemberThatIsAwaySoThatItCopiesNoStore() throws IOException {
+    writeWithoutAMember();
+
+    cluster.start("c");
+
+    assertHoldEverything("c");
+    Path copy = cluster.dataOf("c").resolve("shards/0");
+    assertThat(list(copy)).containsExactly(copy.resolve("1"));
+  }
+
+  @Test
+  void thatLogTooGivesWayOnADiskThatRunsLow() throws IOException {
+    writeWithoutAMember();
+
+    cluster.commit(new Command.ReportDisk("a", DiskRoom.LOW));
+
+    await().atMost(PATIENCE).until(() -> logIsEmpty("a"));
+  }
+
+  /** Ends once the primary has saved everything, and the other member has dropped its log. */
+  private void writeWithoutAMember() throws IOException {
+    cluster.found(1, 3, "a", "b", "c");
+    write("a", 10);
+    assertHoldEverything("c");
+    cluster.stopAll();
+    cluster.retainedLogBytes = 0;
+    cluster.absenceKept = Duration.ofMinutes(10);
+    cluster.start("a");
+    cluster.start("b");
+    cluster.makePrimary(0, "a");
+    for (int i = 0; i < 3; i++) {
+      write("a", 10);
+    }
+    await()
+        .atMost(PATIENCE)
+        .during(Duration.ofSeconds(1))
+        .until(() -> cluster.host("a").local(0).flushed().position() == 4 && logIsEmpty("b"));
+  }
+
+  @Test
   void theLogIsKeptForAnAbsentArchiveForFiveMinutesOnly() throws IOException {
     cluster.retainedLogBytes = 0;
     cluster.found(1, 1, "a");

@@ -6,6 +6,7 @@ import dev.furrow.replication.protocol.Environment;
 import dev.furrow.replication.protocol.Message;
 import dev.furrow.replication.protocol.MessageCodec;
 import dev.furrow.replication.protocol.Replicas;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ final class SimulatedProcess implements Environment {
     this.world = cluster.world;
     processId = cluster.bug == Bug.PROCESS_ID_SURVIVES_RESTART ? 1 : world.uniqueId();
     journal = new SimulatedJournal(this, cluster, node.disk);
-    replicas = new Replicas(this, node.disk.stores.keySet());
+    replicas = new Replicas(this, node.disk.stores.keySet(), Duration.ZERO);
     journal.recover(replicas);
     tick();
   }
