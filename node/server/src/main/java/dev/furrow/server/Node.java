@@ -154,6 +154,7 @@ final class Node implements AutoCloseable {
   private final Annex annex;
   private final LargeBodies largeBodies;
   private final Routes routes;
+  private BooleanSupplier isWarm = () -> false;
 
   Node(LocalNode self, Path dataFolder, TimelineSettings settings, LocalTime nightlyAt)
       throws IOException {
@@ -300,6 +301,10 @@ final class Node implements AutoCloseable {
     LOG.info("Node {} of {} has started", self, self.cluster());
   }
 
+  boolean isWarm() {
+    return isWarm.getAsBoolean();
+  }
+
   /** Returns what settles the traces of their requests before a purge. */
   private Runnable addServices(DailyUpkeep daily) {
     Evaluators evaluators = new Evaluators(workers, metrics);
@@ -388,6 +393,7 @@ final class Node implements AutoCloseable {
 
     WarmUp warmUp = own(new WarmUp(self.name(), dataFolder, timeline, shards, models, evaluators));
     timeline.watch(Symptom.COLD, () -> warmUp.hasEnded() ? null : Duration.ofSeconds(1));
+    isWarm = warmUp::hasEnded;
     addAdministration(rehearsals, warmUp, fetchFirst);
     return new RequestTraces(
             logs, rehearsals::saveCalls, warmUp::deleteScratch, kafka::settleRejects)

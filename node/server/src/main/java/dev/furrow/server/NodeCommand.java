@@ -11,6 +11,7 @@ import dev.furrow.net.LocalNode;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.server.scheduling.CrashGuard;
 import dev.furrow.server.scheduling.SharedPools;
+import dev.furrow.store.pacing.CompilersFirst;
 import dev.furrow.timeline.TimelineSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,6 +72,10 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    CompletableFuture<Node> started = new CompletableFuture<>();
+    if (Boolean.getBoolean("furrow.compilersFirst")) {
+      CompilersFirst.until(() -> started.isDone() && started.join().isWarm());
+    }
     CompletableFuture<String> halted = new CompletableFuture<>();
     // A node without one of its threads could look alive and do nothing; a dead one is replaced.
     Thread.setDefaultUncaughtExceptionHandler(
@@ -82,6 +87,7 @@ final class NodeCommand implements Callable<Integer> {
     TimelineSettings settings = TestRig.OF_PROCESS.withClock(timelineSettings(halted), dataFolder);
     SharedPools.fill();
     Node node = new Node(localNode(), dataFolder, settings, nightlyAt);
+    started.complete(node);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
     LoggerFactory.getLogger(Node.class).error("This node must stop: {}", halted.join());
     return 1;

@@ -1,5 +1,6 @@
 package dev.furrow.replication.node;
 
+import dev.furrow.replication.protocol.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -28,6 +29,15 @@ final class BlockingJobs {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("shard-job-", 0).daemon().factory());
 
+  /**
+   * More would replay no faster. On a node that has just started, they would take the cores from
+   * the compilers, and so keep their own code slow.
+   */
+  private final ExecutorService replaying =
+      Executors.newFixedThreadPool(
+          Runtime.getRuntime().availableProcessors(),
+          Thread.ofPlatform().name("shard-job-replay-", 0).daemon().factory());
+
   private final Executor turns;
   private final Runnable afterJobs;
   private final List<Job> gathered = new ArrayList<>();
@@ -50,7 +60,7 @@ final class BlockingJobs {
           }
         };
     if (bytes >= SHARED_BYTES) {
-      start(List.of(job));
+      start(List.of(job), bytes == Environment.BACKLOG ? replaying : threads);
       return;
     }
     gathered.add(job);
@@ -62,14 +72,14 @@ final class BlockingJobs {
 
   void flush() {
     if (!gathered.isEmpty()) {
-      start(List.copyOf(gathered));
+      start(List.copyOf(gathered), threads);
       gathered.clear();
       gatheredBytes = 0;
     }
   }
 
-  private void start(List<Job> jobs) {
-    threads.execute(
+  private void start(List<Job> jobs, Executor executor) {
+    executor.execute(
         () -> {
           List<Runnable> outcomes = jobs.stream().map(Job::run).toList();
           turns.execute(
@@ -81,10 +91,12 @@ final class BlockingJobs {
   }
 
   void stop() throws InterruptedException {
-    threads.shutdown();
-    if (!threads.awaitTermination(1, TimeUnit.SECONDS)) {
-      threads.shutdownNow();
-      threads.awaitTermination(5, TimeUnit.SECONDS);
+    for (ExecutorService pool : List.of(replaying, threads)) {
+      pool.shutdown();
+      if (!pool.awaitTermination(1, TimeUnit.SECONDS)) {
+        pool.shutdownNow();
+        pool.awaitTermination(5, TimeUnit.SECONDS);
+      }
     }
   }
 }

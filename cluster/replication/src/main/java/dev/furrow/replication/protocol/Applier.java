@@ -217,10 +217,12 @@ final class Applier {
       run("tidy", () -> finish(store::deleteLeftovers), _ -> {});
     } else if (!cuts.isEmpty()) {
       Batch batch = new Batch(cuts, log.entriesIn(applied, cuts.getLast().to(), Long.MAX_VALUE));
-      if (isLearner && lagBehind(accepted) > CURRENT_WITHIN_MICROS) {
+      if (lagBehind(accepted) <= CURRENT_WITHIN_MICROS) {
+        run("apply to", batch.bytes(), batch::apply, _ -> {}, batch::settle);
+      } else if (isLearner) {
         run("apply to", Environment.LENGTHY, batch::applyAsUpkeep, _ -> {}, batch::settle);
       } else {
-        run("apply to", batch.bytes(), batch::apply, _ -> {}, batch::settle);
+        run("apply to", Environment.BACKLOG, batch::apply, _ -> {}, batch::settle);
       }
     }
   }

@@ -11,6 +11,9 @@ public interface Environment {
   /** The size of work that may take any time. */
   long LENGTHY = Long.MAX_VALUE;
 
+  /** The size of work that replays a part of a copy's backlog. */
+  long BACKLOG = LENGTHY - 1;
+
   String node();
 
   /** Random, and different each time the node starts. */

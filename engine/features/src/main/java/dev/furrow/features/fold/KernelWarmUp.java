@@ -3,6 +3,7 @@ package dev.furrow.features.fold;
 import com.sun.management.ThreadMXBean;
 import dev.furrow.store.NarrowColumns;
 import dev.furrow.store.block.Vectors;
+import dev.furrow.store.pacing.Background;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +41,8 @@ public final class KernelWarmUp {
 
   static {
     if (Vectors.ENABLED) {
-      Thread.ofPlatform().name("rehearsal").daemon().start(KernelWarmUp::rehearseAll);
+      // It yields, since until the compiler gets to the kernels it only burns what that needs.
+      Background.BULK.threads("rehearsal").newThread(KernelWarmUp::rehearseAll).start();
     } else {
       OUTCOME.complete(false);
     }

@@ -1,12 +1,16 @@
 package dev.furrow.store.pacing;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -16,66 +20,95 @@ import org.slf4j.LoggerFactory;
  * that, so a pool that must not yield starts its threads in advance.
  */
 public final class Niceness {
-  /** Against one busy thread, a thread this nice gets a tenth of the CPU. */
-  private static final int YIELDING = 10;
+  static final boolean IS_PER_THREAD = System.getProperty("os.name").equals("Linux");
+
+  /** Against one busy thread, a thread this much nicer gets a tenth of the CPU. */
+  static final int YIELDING = 10;
+
+  static final int NICEST = 19;
+
+  /** The starts of the names of the JVM's compilers' threads. */
+  static final String QUICK_COMPILER = "C1 Compiler";
+
+  static final String OPTIMIZING_COMPILER = "C2 Compiler";
 
   private static final int PRIO_PROCESS = 0;
   private static final int THIS_THREAD = 0;
 
+  private static final class Calls {
+    static final MethodHandle GET = of("getpriority", JAVA_INT, JAVA_INT);
+    static final MethodHandle SET = of("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+
+    private static MethodHandle of(String name, MemoryLayout... arguments) {
+      Linker linker = Linker.nativeLinker();
+      return linker.downcallHandle(
+          linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
+    }
+  }
+
   private Niceness() {}
 
   static void lowerThisThread() {
-    if (isLinux()) {
-      lower(THIS_THREAD);
+    if (IS_PER_THREAD) {
+      // Not from this thread's own value, which may be that of another that yields.
+      lower(THIS_THREAD, ofProcess() + YIELDING);
     }
   }
 
   /**
    * For the optimizing compiler, which nothing can pace, and which takes as much of a full core as
-   * a topic's reader does. A cold node with full cores then stays slow for longer.
+   * a topic's reader does. A cold node with full cores then stays slow for longer, so it does
+   * nothing while the {@linkplain CompilersFirst compilers come first}.
    */
   public static void lowerCompilers() {
-    if (isLinux()) {
-      try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-        threads
-            .filter(Niceness::optimizes)
-            .forEach(thread -> lower(Integer.parseInt(thread.getFileName().toString())));
-      } catch (IOException e) {
-        warn(e);
-      }
+    if (IS_PER_THREAD && !CompilersFirst.holds()) {
+      int yielding = ofProcess() + YIELDING;
+      lowerAll(name -> name.startsWith(OPTIMIZING_COMPILER) ? yielding : Integer.MIN_VALUE);
     }
   }
 
-  private static boolean optimizes(Path thread) {
+  /** The value of the process's first thread, which only waits for its end. */
+  static int ofProcess() {
+    return of((int) ProcessHandle.current().pid());
+  }
+
+  /** Makes each thread at least as nice as its name asks for. */
+  static void lowerAll(ToIntFunction<String> byName) {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      threads.forEach(
+          thread ->
+              lower(
+                  Integer.parseInt(thread.getFileName().toString()),
+                  byName.applyAsInt(nameOf(thread))));
+    } catch (IOException e) {
+      warn(e);
+    }
+  }
+
+  private static String nameOf(Path thread) {
     try {
-      return Files.readString(thread.resolve("comm")).startsWith("C2 Compiler");
+      return Files.readString(thread.resolve("comm"), ISO_8859_1);
     } catch (IOException _) {
-      return false; // It has ended.
+      return ""; // It has ended.
     }
   }
 
-  private static boolean isLinux() {
-    return System.getProperty("os.name").equals("Linux");
-  }
-
-  private static void lower(int thread) {
-    Linker linker = Linker.nativeLinker();
+  private static void lower(int thread, int niceness) {
     try {
-      // Not from this thread's own value, which may be that of another that yields.
-      int ofMainThread =
-          (int)
-              linker
-                  .downcallHandle(
-                      linker.defaultLookup().findOrThrow("getpriority"),
-                      FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT))
-                  .invoke(PRIO_PROCESS, (int) ProcessHandle.current().pid());
-      linker
-          .downcallHandle(
-              linker.defaultLookup().findOrThrow("setpriority"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
-          .invoke(PRIO_PROCESS, thread, ofMainThread + YIELDING);
+      if (of(thread) < niceness) {
+        var _ = (int) Calls.SET.invokeExact(PRIO_PROCESS, thread, niceness);
+      }
     } catch (Throwable e) {
       warn(e);
+    }
+  }
+
+  private static int of(int thread) {
+    try {
+      return (int) Calls.GET.invokeExact(PRIO_PROCESS, thread);
+    } catch (Throwable e) {
+      warn(e);
+      return NICEST;
     }
   }
 
