@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 
 /** The one place that decides how a node's JVM is started, locally and in production. */
 public final class NodeJvm {
+  static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
+
   private static final String MAIN_CLASS = "dev.furrow.server.Main";
   private static final String OPTIONS_VARIABLE = "FURROW_NODE_JAVA_OPTS";
   private static final String MEMORY_VARIABLE = "FURROW_NODE_MEMORY_MIB";
@@ -33,7 +35,8 @@ public final class NodeJvm {
 
   /** The command that runs a node which has this machine, or container, to itself. */
   public static List<String> command(Path dataFolder, List<String> arguments) {
-    return command(1, dataFolder, keepingItsHeap(memoryMib(1)), arguments);
+    int cores = Runtime.getRuntime().availableProcessors();
+    return command(1, dataFolder, whenAlone(memoryMib(1), cores), arguments);
   }
 
   /**
@@ -51,7 +54,9 @@ public final class NodeJvm {
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
     return Program.NODE.command(
-        options(memoryMib(nodesOnMachine), cores, options), MAIN_CLASS, arguments);
+        StartCache.applyTo(options(memoryMib(nodesOnMachine), cores, options)),
+        MAIN_CLASS,
+        arguments);
   }
 
   /**
@@ -73,7 +78,8 @@ public final class NodeJvm {
   public static List<String> asIfAlone(long memoryMib, int cores) {
     // The collector is left open, so that FURROW_NODE_JAVA_OPTS can still choose another.
     return Stream.concat(
-            options(memoryMib, cores, keepingItsHeap(memoryMib)).stream(), loopsFor(cores).stream())
+            options(memoryMib, cores, whenAlone(memoryMib, cores)).stream(),
+            loopsFor(cores).stream())
         .filter(option -> !COLLECTOR_OPTION.matcher(option).matches())
         .toList();
   }
@@ -98,6 +104,18 @@ public final class NodeJvm {
             "-XX:MaxHeapFreeRatio=100",
             "-XX:+AlwaysPreTouch",
             "-XX:+UseTransparentHugePages");
+  }
+
+  /** The options for a node that need not consider other programs. */
+  private static List<String> whenAlone(long memoryMib, int cores) {
+    List<String> options = new ArrayList<>(keepingItsHeap(memoryMib));
+    // Off by default on a small or shared machine, since it leaves the node nicer than its
+    // neighbours, and on one core, all of which the compilers would take. It shortens a restart
+    // under load. Turn it on for any node with a cgroup of its own. See journal/restart.md.
+    if (memoryMib >= ROOMY_MIB && cores >= 2) {
+      options.add("-Dfurrow.compilersFirst=true");
+    }
+    return options;
   }
 
   private static long memoryMib(int nodesOnMachine) {
@@ -174,7 +192,7 @@ public final class NodeJvm {
     // See journal/read-speed.md.
     if (optimizes && cores >= 2) {
       // Getting the vector kernels compiled takes a core for half a second.
-      options.add("--add-modules=jdk.incubator.vector");
+      options.add(VECTOR_MODULE);
       // Compiled apart, the vector code stays fast while one of its callers is being recompiled.
       options.add("-XX:CompileCommand=dontinline,dev.furrow.features.fold.VectorKernels::*");
       options.add("-XX:CompileCommand=dontinline,dev.furrow.store.block.VectorUnpacker::*");

@@ -38,12 +38,7 @@ public enum Program {
 
   /** The command line that runs a class of this program on the JDK that is running now. */
   public List<String> command(List<String> jvmOptions, String mainClass, List<String> arguments) {
-    Path lib =
-        jvmOptions.stream()
-            .filter(option -> option.startsWith(LIB_OPTION))
-            .map(option -> Path.of(option.substring(LIB_OPTION.length())))
-            .findAny()
-            .orElseGet(Program::lib);
+    Path lib = libOf(jvmOptions);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
@@ -64,6 +59,15 @@ public enum Program {
     command.addAll(List.of("-cp", classPath, mainClass));
     command.addAll(arguments);
     return command;
+  }
+
+  /** The build that a command with these options runs. */
+  static Path libOf(List<String> jvmOptions) {
+    return jvmOptions.stream()
+        .filter(option -> option.startsWith(LIB_OPTION))
+        .map(option -> Path.of(option.substring(LIB_OPTION.length())))
+        .findAny()
+        .orElseGet(Program::lib);
   }
 
   private static String classPath(Path file) {

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +52,41 @@ class ReleaseTest {
     assertThat(scratch).isEmptyDirectory();
     assertThat(ProcessHandle.allProcesses().map(process -> process.info().commandLine().orElse("")))
         .noneMatch(command -> command.contains(home.toString()));
+  }
+
+  @Test
+  void aNodeStartsFromItsCacheAndDoesWithoutADamagedOne() throws IOException {
+    Path record = dir.resolve("node.recorded");
+    Path folder = Files.createDirectory(home.resolve("lib/start-cache"));
+    startNode("-XX:AOTMode=record -XX:AOTConfiguration=" + record);
+    startNode("-XX:AOTMode=create -XX:AOTConfiguration=" + record);
+    String main = "dev.furrow.server.NodeCommand source: ";
+
+    assertThat(startNode("-Xlog:class+load").out()).contains(main + "shared objects file");
+
+    Path cache;
+    try (Stream<Path> files = Files.list(folder)) {
+      cache = files.findAny().orElseThrow();
+    }
+    byte[] bytes = Files.readAllBytes(cache);
+    Arrays.fill(bytes, bytes.length / 4, bytes.length / 2, (byte) 1);
+    Files.delete(cache);
+    Files.write(cache, bytes);
+    Cli.Result damaged = startNode("-Xlog:class+load");
+    Files.delete(cache);
+
+    assertThat(damaged.out()).contains(main + "file:");
+    assertThat(damaged.err()).contains("error: ").contains("nowhere");
+  }
+
+  /** It gets as far as looking for its identity. */
+  private static Cli.Result startNode(String jvmOptions) {
+    return Cli.in(dir)
+        .through(home.resolve("furrow"))
+        .with("JAVA_HOME", System.getProperty("java.home"))
+        .with("FURROW_NODE_MEMORY_MIB", "2048")
+        .with("FURROW_NODE_JAVA_OPTS", jvmOptions)
+        .run("node", "--identity", "nowhere", "--data", "nowhere", "--name", "a");
   }
 
   @Test
