@@ -112,9 +112,8 @@ A kept set-up ages: the registry counts the time for which it was stopped. The l
 
 ## What is left
 
-- Two runs stalled for about 2 s after 55 s of traffic, with requests of up to 290 ms. That is about when the first merchant turns busy, and the warm-up rehearses neither parts nor their live folds.
-  `experiments/gathering/warm-parts.patch` does both. It runs, but there was no quiet machine to show that it helps. On a starved node the existing rehearsal made no read within its 3 s.
+- Two runs stalled for about 2 s after 55 s of traffic. We blamed the first busy merchant, and wrote `experiments/gathering/warm-parts.patch` to rehearse it. It was [the first save](jvm.md#the-first-save).
 - The profile is flat now. Folding a summary is a quarter of the loops' time, and costs about three times what it does warm. Sends, TLS, waits and device reads are a third.
 - The subject's record is read only after the parts have come. Reading it with the local parts would save one submission and one wake-up, an estimated 2%.
-- Exact `mode` puts every saved value into a hash table, which is a fifth of a warm card or device. A merge of sorted lists would need none.
+- Exact `mode` put every saved value into a hash table. They now stay in their saved order, and the few newer rows search for theirs. With one stream less, that took a node's profile from 26.6 µs a request to 17.2 for those steps, of 430.
 - A hop can't get much cheaper than its system calls. Callers that route are the cure.

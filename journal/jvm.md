@@ -75,6 +75,35 @@ A marking that the heap itself needs pauses as long as before.
 **Allocation** is about 48 KB a request: Kafka's threads 29%, serving loops 18%, peer loops 18%, applying 11%, and scraping the metrics 12% of that 8 s profile. Most of it is a batch of events,
 copied at each step from the broker to a tail. Collecting it takes under 1% of the CPU, so we left it.
 
+## Why the compiler's second minute stays dear
+
+A fifth look used the compiler's own log, of one node under `harrow`, `fraud` and `hot`. It explains why thresholds never helped.
+
+| Of the optimizing compiler's time, 45 to 85 s into the traffic | |
+|---|---|
+| The writers of runs and spills, at the first save | 35 to 40% |
+| Methods that it had optimized before | A quarter. Over the whole run, two thirds of what was thrown away had met a branch for the first time, in 174 compilations. |
+| The page of metrics | 6% |
+| The rest | About ten methods a second that had just reached their 5,000th call |
+
+Methods' rates of calls are spread over many powers of ten, so any threshold has about as many crossing it in a given minute. A compilation takes about 45 µs for each byte that it reads, and four fifths of those are inlined.
+
+| Option | Result |
+|---|---|
+| No loop predicates, unrolling, range-check elimination or speculation on types, and two traps for each method | 33 µs against 36, in one run each, which is noise |
+| Only the first compiler for Kafka's client, Ratis and the registry | [Still not taken](serving-loop.md#the-compilers). By one pair of runs, optimizing them pays within minutes. |
+| **Only the first compiler for the code that starts a node or writes its metrics** (`RareCode`) | Chosen, since that never pays. Those classes had 0.8 s of the 12 in that span, which is about 2 µs a request, and about 4 s of a start's 30. The totals of two runs can't show so little. |
+
+## The first save
+
+Our runs of `harrow` and `fraud` on a node of two cores stalled 58 s into its traffic, for one to five seconds. We had blamed a merchant that turns busy, and had a rehearsal for it.
+But no code of live folds was compiled then, and `harrow` has no merchant.
+
+It was the save that a late row asks for after a minute. All shards get such rows in their first second, so all saved at once, and would have every minute. For two seconds the flushing threads took half a core and the
+compiler two thirds of one, and the loops queued. Each shard now has a turn of its own in the minute (`Rounds.saveOf`).
+
+That also brings a node's first save forward to about 12 s. **So the benchmark's figure for the compilers falls by work that is done sooner, and not by less work.**
+
 ## Cold starts
 
 A node rehearses scores until its compilers are quiet, for at most 15 s, and only then says that it is ready. After a restart of all

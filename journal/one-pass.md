@@ -42,6 +42,7 @@ The main benchmark then ran on a machine of its own, at `d0f488d9` and 20,000 re
 
 **One loop at 90% breaks the limit of 15 ms,** and saved only about a seventh there. The quarter above was on a crowded machine. We had just raised the load at which two loops try
 becoming one, from 105% to 110% in all, and took that back. A node that needs more than 105% gains nothing from any of this, and in two of those three runs the nodes did.
+[A spare loop](spare-loop.md) has since removed that price.
 
 ### Why two cost more
 
