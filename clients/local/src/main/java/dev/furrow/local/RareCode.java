@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 final class RareCode {
   private static final List<String> CLASSES =
       List.of(
+          "java.lang.ClassLoader",
           "jdk.internal.loader.*",
           "java.util.jar.*",
           "java.util.zip.ZipFile*",
