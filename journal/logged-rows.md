@@ -83,5 +83,5 @@ since the base would keep what a purge has removed. In the first 25 to 30 s afte
 | Applying | 18 | 2.7 | Six cache misses a row: the index, the entity, its chunk, the filter, and two for a large dictionary. A head in the index's slot would save one. |
 | Reading | 24 at this rate, about 4 of it for each fetch | 6.5 | Kafka's client takes a third, with an object and two buffers for each record. Parsing and building take 10, spread over twenty methods. |
 | Small writes | About 7 µs for each write and copy | | A write of 6 rows takes 11 µs, against 12 before. That matters once many readers each feed many shards. Appending the writes of one log entry as one would share it. |
-| Late rows' look-ups | About 4.5 | | Two page faults of 10 µs for each run that is asked, on every copy. They now go in the order of the files, which was not measured. Batched direct reads are not built. |
+| Late rows' look-ups | About 4.5 | | Two page faults of 10 µs for each run that is asked, on every copy. They now go in the order of the files, which was not measured. Batched direct reads [were no cheaper](events-and-upkeep.md#late-rows-again). |
 | Spills | 3.5 | 1 | A third is opening and syncing the file, and a sixth is growing its buffer. |

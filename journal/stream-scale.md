@@ -47,8 +47,10 @@ The CPU is a node's mean from the apply until the table's lag is under 2.5 s. It
 | 24 | Any | The same | 10.8 | 3.4 |
 | 96 | Any | The same | 55.7 | 6.3 |
 | 96 | Ranged | The same | **Not in 104,** though it was by the end of the run | 11.3 |
+| 96 | Ranged | A later one | 78 | 8.6 |
 
-**The target was twice the CPU of 24 nodes. A topic without ranges met it, at 1.9 times, and a ranged one missed it, at 2.8 times or more.** The runs on 96 nodes were bound by the machine. A reading node took 0.11 cores even when the topic had settled, which is 10.4 of the 12 cores. They showed two more causes.
+**The target was twice the CPU of 24 nodes. A topic without ranges met it, at 1.9 times, and a ranged one missed it, at 2.1 times.** It had been 2.8 times or more in an earlier run. In the later one a node had 27 messages and 233 log records a second.
+The runs on 96 nodes were bound by the machine. A reading node took 0.11 cores even when the topic had settled, which is 10.4 of the 12 cores. The earlier ones showed two more causes.
 
 - **Marks were the square that remained.** Every write carried a mark for each of its reader's partitions, so a beat had partitions times shards of them, however few readers there were.
   Two readers of 192 partitions each fell 3.7 s behind, and their marks alone filled their queues. Hence the lazier marks, and a reader for every 40,000 pairs of a partition and a shard.

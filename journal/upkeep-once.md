@@ -78,7 +78,7 @@ In a profile of a smaller run, a save's look-ups of late rows were 31% of all up
 
 `experiments/upkeep-once/direct-probes.patch` makes them with direct reads. With 20,000 events a second on six nodes, the look-ups took 415 samples with it and 294 without, in one run each.
 A direct read cost about as much as a fault, and the patch also asks whether the page is there, and opens each file. It was not kept.
-That run's cache was less starved, and its code was cold, so time it again with 3,000 borrowers. To gain much, it must submit many reads in one call, as scores do.
+That run's cache was less starved, and its code was cold, so time it again with 3,000 borrowers. Submitting many reads in one call [gained nothing either](events-and-upkeep.md#late-rows-again).
 
 ## Turned down
 
