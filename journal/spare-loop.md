@@ -15,7 +15,7 @@ Held to one, the p99 was 16 ms, since a loop that busy needs ten times a stall's
 | Begin a round at most every so often, to get larger batches | No gain; see below. |
 
 A request is passed on only after its door has given it a turn, and at most 32 are away. So an overload still queues where it can be shed, and once every loop works there is no spare and nothing changes.
-A loop is now added at 93% busy in place of 85%.
+A loop is now added at 93% busy in place of 85%. Other nodes' forwards and parts are passed on too, since on a large cluster they are most of a loop's work. That came after the runs below, and was not timed.
 
 We chose the limit in a simulation of one loop's rounds, without stalls:
 

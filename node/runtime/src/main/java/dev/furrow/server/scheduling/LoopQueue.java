@@ -42,6 +42,7 @@ public final class LoopQueue {
   private final Crew.@Nullable Member member = Crew.Member.ofThisThread();
   private final Map<Account, Integer> refusals = new HashMap<>();
   private final Lately counting = new Lately(Duration.ofMillis(100).toNanos());
+  private int waitingParts;
   private boolean working;
   private boolean looksAgain;
   private CoreTimes times = CoreTimes.ofThisThread();
@@ -86,21 +87,44 @@ public final class LoopQueue {
   /** Starts the work of a request that has its first turn: here, unless this loop is behind. */
   public <T> CompletableFuture<T> startAnywhere(
       Ticket ticket, Supplier<CompletableFuture<T>> work) {
-    if (member != null
-        && member.spare() instanceof EventLoop spare
-        && relief.passesOn(queue.length() + queue.underWay())) {
+    if (spareIfBehind() instanceof EventLoop spare) {
       return CompletableFuture.completedFuture(work)
           .thenComposeAsync(
-              Supplier::get, task -> spare.execute(() -> ofThisLoop().addAdmitted(ticket, task)))
+              Supplier::get, task -> spare.execute(() -> ofThisLoop().keepAdmitted(ticket, task)))
           .whenComplete((_, _) -> relief.noteReturn());
     }
     relief.noteKept();
     return work.get();
   }
 
-  /** For a part or forward of a request that was admitted, and so is never refused. */
+  /** Whatever goes there must {@linkplain Relief#noteReturn return}. */
+  private @Nullable EventLoop spareIfBehind() {
+    EventLoop spare = member == null ? null : member.spare();
+    return spare != null && relief.passesOn(queue.length() + waitingParts + queue.underWay())
+        ? spare
+        : null;
+  }
+
+  /**
+   * For a part or forward of a request that was admitted, and so is never refused. It too may run
+   * on a spare loop.
+   */
   public void addAdmitted(Ticket ticket, Runnable task) {
+    if (spareIfBehind() instanceof EventLoop spare) {
+      Runnable returning =
+          () -> {
+            relief.noteReturn();
+            task.run();
+          };
+      spare.execute(() -> ofThisLoop().keepAdmitted(ticket, returning));
+    } else {
+      keepAdmitted(ticket, task);
+    }
+  }
+
+  private void keepAdmitted(Ticket ticket, Runnable task) {
     relief.noteKept();
+    waitingParts++;
     queue.addAdmitted(ticket, task, System.nanoTime());
     wake();
   }
@@ -197,6 +221,7 @@ public final class LoopQueue {
       if (job == null) {
         return false;
       }
+      waitingParts -= job.kind() == FairQueue.Kind.PART ? 1 : 0;
       job.ticket().run(job.task());
       long spent = System.nanoTime() - now;
       door.ran(job, now, now + spent);

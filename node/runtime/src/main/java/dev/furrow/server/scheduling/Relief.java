@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Says which new requests an event loop passes to a spare one. Requests cost least on one busy
- * loop, but alone it takes ten times a stall's length to make up for it. See journal/one-pass.md.
+ * loop, but alone it takes ten times a stall's length to make up for it. See journal/spare-loop.md.
  */
 final class Relief {
   /** The work that a loop keeps for itself. */

@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ReliefTest {
@@ -22,17 +24,18 @@ class ReliefTest {
   private final Crew crew = new Crew(2);
   @AutoClose private final EventLoops loops = new EventLoops("relief", crew);
 
-  @Test
-  void aLoopPassesOnPartOfABurstAndNothingElse() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoopPassesOnPartOfABurstAndNothingElse(boolean ofParts) throws Exception {
     EventLoop home = (EventLoop) loops.group().iterator().next();
     while (!crew.loopOf(1).equals(home)) {
       Thread.sleep(20);
     }
     for (int i = 0; i < 100; i++) {
-      assertThat(stayed(home, 1)).containsOnly(true);
+      assertThat(stayed(home, 1, ofParts)).containsOnly(true);
     }
 
-    assertThat(stayed(home, 60)).contains(true, false);
+    assertThat(stayed(home, 60, ofParts)).contains(true, false);
   }
 
   @Test
@@ -61,19 +64,27 @@ class ReliefTest {
   }
 
   /** For each of so many requests that arrive together, whether it ran on their loop. */
-  private static List<Boolean> stayed(EventLoop home, int requests) throws Exception {
+  private static List<Boolean> stayed(EventLoop home, int requests, boolean areParts)
+      throws Exception {
     Supplier<CompletableFuture<Boolean>> work =
         () -> {
           LockSupport.parkNanos(REQUEST_NANOS);
           return CompletableFuture.completedFuture(home.inEventLoop());
         };
     List<CompletableFuture<Boolean>> answers = new ArrayList<>();
-    home.submit(() -> IntStream.range(0, requests).forEach(_ -> answers.add(arrive(work)))).get();
+    home.submit(
+            () -> IntStream.range(0, requests).forEach(_ -> answers.add(arrive(work, areParts))))
+        .get();
     return answers.stream().map(CompletableFuture::join).toList();
   }
 
-  private static <T> CompletableFuture<T> arrive(Supplier<CompletableFuture<T>> work) {
+  private static <T> CompletableFuture<T> arrive(
+      Supplier<CompletableFuture<T>> work, boolean isPart) {
     LoopQueue queue = LoopQueue.ofThisLoop();
+    if (isPart) {
+      return CompletableFuture.completedFuture(work)
+          .thenComposeAsync(Supplier::get, task -> queue.addAdmitted(Ticket.CLUSTER, task));
+    }
     return CompletableFuture.completedFuture(work)
         .thenComposeAsync(
             _ -> queue.startAnywhere(Ticket.CLUSTER, work),

@@ -101,7 +101,15 @@ public final class Evaluators {
 
   /** For a request that another node has passed on. */
   Executor threadsForForwarded(Ticket ticket) {
-    return threads(ticket, task -> LoopQueue.ofThisLoop().addAdmitted(ticket, task));
+    return threads(ticket, task -> LoopQueue.ofThisLoop().addAdmitted(ticket, adopting(task)));
+  }
+
+  /** The task may be a spare loop's first. */
+  private Runnable adopting(Runnable task) {
+    return () -> {
+      adoptThread();
+      task.run();
+    };
   }
 
   private Executor threads(Ticket ticket, Executor queue) {
