@@ -1,10 +1,13 @@
 package dev.furrow.files;
 
 import dev.furrow.core.Bytes;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -47,6 +50,9 @@ final class ParquetChunks {
   private static final int DECIMAL_BYTES = 16;
   private static final int MOST_CODES = 2048;
   private static final int SLOT_BITS = 13;
+  private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** The longest run of packed values that other writers make, and so that every reader takes. */
   private static final int RUN_VALUES = 504;
@@ -57,7 +63,10 @@ final class ParquetChunks {
   /** Of each row, 1 if it is not null. */
   private final int[] levels;
 
-  /** Of each row that is not null: its bits, or where its length and text are in {@link #plain}. */
+  /**
+   * Of each row that is not null: its bits. A text of under eight bytes is those, below its length.
+   * A longer one is negative, and says where it is in {@link #longTexts}.
+   */
   private final long[] values;
 
   private final int[] codes;
@@ -67,7 +76,7 @@ final class ParquetChunks {
   private final short[] slots = new short[1 << SLOT_BITS];
 
   private final long[] dictionary = new long[MOST_CODES];
-  private ByteBuffer plain = ByteBuffer.allocate(0);
+  private final Bytes.Writer longTexts = new Bytes.Writer();
   private final Bytes.Writer page = new Bytes.Writer();
 
   ParquetChunks(List<Rows> group) {
@@ -152,14 +161,7 @@ final class ParquetChunks {
   }
 
   private void gather(int index, FieldType.Kind kind) {
-    if (kind == FieldType.Kind.STRING) {
-      long room = (long) Integer.BYTES * rows;
-      for (Rows part : group) {
-        ByteBuffer offsets = part.piece.column(index).values();
-        room += offsetOf(part.to, offsets) - offsetOf(part.from, offsets);
-      }
-      plain = ByteBuffer.allocate(Math.toIntExact(room)).order(ByteOrder.LITTLE_ENDIAN);
-    }
+    longTexts.clear();
     count = 0;
     int level = 0;
     for (Rows part : group) {
@@ -196,15 +198,23 @@ final class ParquetChunks {
       case LONG, DOUBLE, TIMESTAMP -> column.values().getLong(row * Long.BYTES);
       case BOOLEAN -> ArrowPiece.isSet(column.values(), row) ? 1 : 0;
       case DECIMAL -> column.values().getLong(row * DECIMAL_BYTES); // A field's fits in a long.
-      case STRING -> {
-        int place = plain.position();
-        int start = offsetOf(row, column.values());
-        int length = offsetOf(row + 1, column.values()) - start;
-        ByteBuffer texts = column.texts();
-        plain.putInt(length).put(texts.array(), texts.arrayOffset() + start, length);
-        yield (long) place << Integer.SIZE | (Integer.BYTES + length);
-      }
+      case STRING -> takeText(column, row);
     };
+  }
+
+  private long takeText(ArrowPiece.Column column, int row) {
+    int start = offsetOf(row, column.values());
+    int length = offsetOf(row + 1, column.values()) - start;
+    byte[] stream = column.texts().array();
+    int at = column.texts().arrayOffset() + start;
+    if (length < Long.BYTES) {
+      // A stream ends with eight bytes that belong to no column.
+      long bytes = (long) WORDS.get(stream, at) & ((1L << (Byte.SIZE * length)) - 1);
+      return (long) length << LENGTH_SHIFT | bytes;
+    }
+    long place = longTexts.size();
+    longTexts.raw(stream, at, length);
+    return ~(place << Integer.SIZE | length);
   }
 
   /** A range lets a query of some times or numbers skip the group. */
@@ -232,10 +242,11 @@ final class ParquetChunks {
     int distinct = 0;
     for (int i = 0; i < count; i++) {
       long value = values[i];
-      long hash = areTexts ? hashOfText(value) : value ^ (value >>> Integer.SIZE);
+      boolean isLongText = areTexts && value < 0;
+      long hash = isLongText ? hashOfText(value) : value ^ (value >>> Integer.SIZE);
       int slot = (int) ((hash * 0x9E3779B97F4A7C15L) >>> -SLOT_BITS);
       while (slots[slot] != 0
-          && !(areTexts
+          && !(isLongText
               ? isSameText(dictionary[slots[slot] - 1], value)
               : dictionary[slots[slot] - 1] == value)) {
         slot = (slot + 1) & (slots.length - 1);
@@ -252,26 +263,27 @@ final class ParquetChunks {
     return distinct;
   }
 
-  private static int startOf(long text) {
-    return (int) (text >>> Integer.SIZE);
+  private static int startOf(long longText) {
+    return (int) (~longText >>> Integer.SIZE);
   }
 
-  private static int endOf(long text) {
-    return startOf(text) + (int) text;
+  private static int endOf(long longText) {
+    return startOf(longText) + (int) ~longText;
   }
 
-  private long hashOfText(long text) {
-    byte[] bytes = plain.array();
-    long hash = 0;
-    for (int at = startOf(text) + Integer.BYTES; at < endOf(text); at++) {
-      hash = 257 * hash + bytes[at];
-    }
-    return hash;
+  private byte[] textBytes() {
+    return longTexts.reserve(0).array();
   }
 
-  private boolean isSameText(long one, long other) {
-    byte[] bytes = plain.array();
-    return Arrays.equals(bytes, startOf(one), endOf(one), bytes, startOf(other), endOf(other));
+  private long hashOfText(long longText) {
+    return EntityKey.hash(textBytes(), startOf(longText), endOf(longText) - startOf(longText));
+  }
+
+  private boolean isSameText(long any, long longText) {
+    byte[] bytes = textBytes();
+    return any < 0
+        && Arrays.equals(
+            bytes, startOf(any), endOf(any), bytes, startOf(longText), endOf(longText));
   }
 
   private void writePlain(long[] some, int length, FieldType.Kind kind) {
@@ -287,7 +299,7 @@ final class ParquetChunks {
       }
       case STRING -> {
         for (int i = 0; i < length; i++) {
-          page.raw(plain.array(), startOf(some[i]), (int) some[i]);
+          writeText(some[i]);
         }
       }
       case BOOLEAN -> {
@@ -297,6 +309,17 @@ final class ParquetChunks {
         }
         page.raw(bits, 0, bits.length);
       }
+    }
+  }
+
+  private void writeText(long text) {
+    if (text < 0) {
+      page.int32(endOf(text) - startOf(text))
+          .raw(textBytes(), startOf(text), endOf(text) - startOf(text));
+    } else {
+      int length = (int) (text >>> LENGTH_SHIFT);
+      ByteBuffer out = page.int32(length).reserve(Long.BYTES);
+      out.putLong(out.position(), text).position(out.position() + length);
     }
   }
 

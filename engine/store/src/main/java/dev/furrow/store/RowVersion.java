@@ -25,7 +25,8 @@ public record RowVersion(
     long loadId,
     boolean retraction,
     Standing standing,
-    List<@Nullable Object> values) {
+    List<@Nullable Object> values)
+    implements RowCells {
 
   /** How a version stands in the sight that it was read with. */
   public enum Standing {
@@ -64,6 +65,26 @@ public record RowVersion(
   private static @Nullable Object asStored(RowBatch rows, int field, int row) {
     boolean isBits = !rows.isNull(field, row) && !rows.types().get(field).equals(FieldType.STRING);
     return isBits ? (Object) rows.value(field, row) : rows.boxed(field, row);
+  }
+
+  @Override
+  public boolean isNull(int field) {
+    return value(field) == null;
+  }
+
+  @Override
+  public long bits(int field) {
+    return (Long) Objects.requireNonNull(value(field));
+  }
+
+  @Override
+  public String text(int field) {
+    return (String) Objects.requireNonNull(value(field));
+  }
+
+  @Override
+  public RowVersion copy() {
+    return this;
   }
 
   /** A field's value, or null. */

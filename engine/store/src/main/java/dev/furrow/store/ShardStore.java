@@ -156,6 +156,9 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
   /** The same for the entities that may have any version of a row in a range, seen or not. */
   List<EntityKey> entities(int tableId, TimeRange range, long leastHash, int limit);
 
+  /** For many entities in a row, those of their {@link #history} that a read sees. */
+  StandingRows standing(int tableId, Sight sight);
+
   /**
    * Visits each stretch of acceptance time, up to the sight's, through which a version of an
    * entity's row was visible. They come by event time, id and start, until the visitor returns

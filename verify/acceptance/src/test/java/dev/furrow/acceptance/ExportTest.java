@@ -172,7 +172,7 @@ class ExportTest {
                               "amount",
                               1,
                               "note",
-                              "n"))
+                              "né".repeat(40)))
                   .toList()));
     }
 

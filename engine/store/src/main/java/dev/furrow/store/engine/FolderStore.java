@@ -33,6 +33,7 @@ import dev.furrow.store.ShardStore;
 import dev.furrow.store.SharedSegment;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Snapshot;
+import dev.furrow.store.StandingRows;
 import dev.furrow.store.StoreFiles;
 import dev.furrow.store.StoreListener;
 import dev.furrow.store.StoreStats;
@@ -53,6 +54,7 @@ import dev.furrow.store.read.EventFinder;
 import dev.furrow.store.read.LongReads;
 import dev.furrow.store.read.MirrorNotes;
 import dev.furrow.store.read.NulledKeyFinder;
+import dev.furrow.store.read.StandingReader;
 import dev.furrow.store.segment.SegmentFile;
 import dev.furrow.store.sharing.FolderFiles;
 import dev.furrow.store.summary.Drafts;
@@ -452,6 +454,16 @@ public final class FolderStore implements ShardStore {
   @Override
   public List<EntityKey> entities(int tableId, TimeRange range, long leastHash, int limit) {
     return new LongReads(tables.get(tableId), health).entities(range, leastHash, limit);
+  }
+
+  @Override
+  public StandingRows standing(int tableId, Sight sight) {
+    StandingReader reader = new StandingReader(health);
+    return (entity, range, visitor) -> {
+      NulledKeys nulled =
+          nulledKeys(tableId, entity, range).between(Times.BEGINNING, sight.acceptedBy());
+      reader.visit(tableAt(tableId, sight), entity, range, sight, nulled, visitor);
+    };
   }
 
   @Override

@@ -125,6 +125,16 @@ public final class LongReads {
 
   private BlockSet blocksOf(EntityKey entity, TimeRange range, StoreTable.Pinned pinned) {
     BlockSet blocks = new BlockSet();
+    findBlocks(table, entity, range, pinned, blocks);
+    return blocks;
+  }
+
+  static void findBlocks(
+      StoreTable table,
+      EntityKey entity,
+      TimeRange range,
+      StoreTable.Pinned pinned,
+      BlockSet blocks) {
     blocks.reset(table.dictionaries(), range.from(), range.to());
     List<Run> archived = new ArrayList<>();
     for (Part part : pinned.parts()) {
@@ -135,7 +145,6 @@ public final class LongReads {
       }
     }
     table.carried().find(archived, entity, blocks);
-    return blocks;
   }
 
   private static boolean visitVersions(
@@ -301,7 +310,7 @@ public final class LongReads {
       while (walk.next()) {
         EntityKey entity = EntityWalk.toEntity(walk.key());
         for (versions.of(table, entity).begin(); versions.nextIdentity(); ) {
-          int winner = visibleVersion(versions);
+          int winner = versions.visibleVersion();
           if (winner != Versions.NONE && !visitor.test(versions.copy(entity, winner, true))) {
             return;
           }
@@ -368,20 +377,11 @@ public final class LongReads {
 
   private static boolean hasVisibleRow(Versions versions) {
     for (versions.begin(); versions.nextIdentity(); ) {
-      if (visibleVersion(versions) != Versions.NONE) {
+      if (versions.visibleVersion() != Versions.NONE) {
         return true;
       }
     }
     return false;
-  }
-
-  /** Of the current identity, or {@link Versions#NONE}. */
-  private static int visibleVersion(Versions versions) {
-    int winner = versions.winner();
-    while (versions.nextPiece(winner)) {
-      winner = versions.winner();
-    }
-    return winner == Versions.NONE || versions.rows().isRetraction(winner) ? Versions.NONE : winner;
   }
 
   public List<EntityKey> entitiesWithHash(long hash, TimeRange range) {

@@ -44,6 +44,10 @@ final class Versions {
     return load == null ? Long.MIN_VALUE : load.publishedAt();
   }
 
+  boolean isFor(int width, TimeRange times) {
+    return width() == width && range.equals(times);
+  }
+
   /** Has it leave out what is erased of an entity. */
   Versions of(StoreTable table, EntityKey entity) {
     visibility.heedErasure(table, entity);
@@ -163,6 +167,15 @@ final class Versions {
       }
     }
     return winner;
+  }
+
+  /** Passes to the last piece, and returns the version that is visible, or {@link #NONE}. */
+  int visibleVersion() {
+    int winner = winner();
+    while (hasMorePieces() && nextPiece(winner)) {
+      winner = winner();
+    }
+    return winner == NONE || rows().isRetraction(winner) ? NONE : winner;
   }
 
   long rank(int row) {

@@ -2,12 +2,11 @@ package dev.furrow.server.exports;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.furrow.core.Bytes;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.server.training.ArrowLayout;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -35,25 +34,70 @@ final class ArrowPage {
     if (value instanceof Long bits) {
       addBits(bits);
     } else if (value instanceof String text) {
-      addText(text.getBytes(UTF_8));
+      addText(text);
     } else {
-      columns[next].nulls.set(rows);
-      addBits(columns[next].texts.size());
+      addNull();
+    }
+  }
+
+  void addNull() {
+    columns[next].nulls.set(rows);
+    addBits(columns[next].textEnd);
+  }
+
+  void addText(String text) {
+    Column column = columns[next];
+    byte[] room = column.roomFor(text.length());
+    int seen = 0;
+    for (int i = 0; i < text.length(); i++) {
+      seen |= text.charAt(i);
+      room[column.textEnd + i] = (byte) text.charAt(i);
+    }
+    if (seen < 0x80) {
+      endText(column, text.length());
+    } else {
+      addText(text.getBytes(UTF_8));
     }
   }
 
   void addText(byte[] utf8) {
-    Bytes.Writer texts = columns[next].texts.raw(utf8, 0, utf8.length);
-    textBytes += utf8.length;
-    addBits(texts.size());
+    Column column = columns[next];
+    System.arraycopy(utf8, 0, column.roomFor(utf8.length), column.textEnd, utf8.length);
+    endText(column, utf8.length);
+  }
+
+  private void endText(Column column, int length) {
+    column.textEnd += length;
+    textBytes += length;
+    addBits(column.textEnd);
   }
 
   void addBits(long bits) {
-    columns[next].cells.add(bits);
+    Column column = columns[next];
+    if (rows == column.cells.length) {
+      column.cells = Arrays.copyOf(column.cells, 4 * rows);
+    }
+    column.cells[rows] = bits;
     if (++next == columns.length) {
       next = 0;
       rows++;
     }
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  /** Keeps only the first so many rows. */
+  void truncate(int kept) {
+    for (Column column : columns) {
+      column.nulls.clear(kept, rows + 1);
+      int end = kept == 0 || column.textEnd == 0 ? 0 : (int) column.cells[kept - 1];
+      textBytes -= column.textEnd - end;
+      column.textEnd = end;
+    }
+    rows = kept;
+    next = 0;
   }
 
   long bytes() {
@@ -75,12 +119,20 @@ final class ArrowPage {
     final BitSet nulls = new BitSet();
 
     /** For a text, where it ends. */
-    final LongArrayList cells = new LongArrayList();
+    long[] cells = new long[64];
 
-    final Bytes.Writer texts = new Bytes.Writer();
+    byte[] texts = {};
+    int textEnd;
 
     Column(Field field) {
       this.field = field;
+    }
+
+    byte[] roomFor(int length) {
+      if (texts.length - textEnd < length) {
+        texts = Arrays.copyOf(texts, 2 * (textEnd + length));
+      }
+      return texts;
     }
 
     org.apache.arrow.vector.types.pojo.Field described() {
@@ -101,7 +153,7 @@ final class ArrowPage {
       int absent = nulls.cardinality();
       long bitmap = Math.ceilDiv(rows, Byte.SIZE);
       switch (field.type().kind()) {
-        case STRING -> layout.addColumn(absent, bitmap, (rows + 1L) * Integer.BYTES, texts.size());
+        case STRING -> layout.addColumn(absent, bitmap, (rows + 1L) * Integer.BYTES, textEnd);
         case BOOLEAN -> layout.addColumn(absent, bitmap, bitmap);
         case DECIMAL -> layout.addColumn(absent, bitmap, 2L * Long.BYTES * rows);
         case LONG, DOUBLE, TIMESTAMP -> layout.addColumn(absent, bitmap, (long) Long.BYTES * rows);
@@ -114,25 +166,24 @@ final class ArrowPage {
       present.andNot(nulls);
       places.next().put(present.toByteArray());
       ByteBuffer values = places.next();
-      long[] words = cells.elements();
       switch (field.type().kind()) {
         case STRING -> {
           for (int row = 0; row < rows; row++) {
-            values.putInt((row + 1) * Integer.BYTES, (int) words[row]);
+            values.putInt((row + 1) * Integer.BYTES, (int) cells[row]);
           }
-          places.next().put(texts.toArray());
+          places.next().put(texts, 0, textEnd);
         }
         case BOOLEAN -> {
           for (int row = 0; row < rows; row++) {
-            values.put(row >> 3, (byte) (values.get(row >> 3) | words[row] << (row & 7)));
+            values.put(row >> 3, (byte) (values.get(row >> 3) | cells[row] << (row & 7)));
           }
         }
         case DECIMAL -> {
           for (int row = 0; row < rows; row++) {
-            values.putLong(words[row]).putLong(words[row] >> 63);
+            values.putLong(cells[row]).putLong(cells[row] >> 63);
           }
         }
-        case LONG, DOUBLE, TIMESTAMP -> values.asLongBuffer().put(words, 0, rows);
+        case LONG, DOUBLE, TIMESTAMP -> values.asLongBuffer().put(cells, 0, rows);
       }
     }
   }

@@ -11,9 +11,11 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.serving.Standings;
 import dev.furrow.store.Lifetime;
 import dev.furrow.store.Loads;
+import dev.furrow.store.RowCells;
 import dev.furrow.store.RowVersion;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
+import dev.furrow.store.StandingRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,9 +28,6 @@ final class PageReader {
   /** A page ends with the row that takes it past this. */
   static final long BYTES = 4 << 20;
 
-  /** Of a row that is held as objects. */
-  private static final int BYTES_PER_CELL = 32;
-
   // How many entities are listed at first, and at most.
   private static final int FIRST_LISTED = 64;
   private static final int MOST_LISTED = 4_096;
@@ -36,10 +35,17 @@ final class PageReader {
   /** So that a page comes soon, however few of them have rows to give. */
   private static final int MOST_ENTITIES = 1 << 16;
 
+  private interface Visitor {
+    /** Returns whether to go on. */
+    boolean take(RowCells row, long from, long until);
+  }
+
   /** Where the rows go. */
   interface Page {
-    /** The list is not empty, and is used again. */
-    void add(EntityKey entity, List<Lifetime> rows);
+    void add(EntityKey entity, RowCells row, long from, long until);
+
+    /** Ends an entity, which may have had no rows. */
+    void endEntity(boolean isKept);
 
     long bytes();
   }
@@ -55,7 +61,7 @@ final class PageReader {
   private final int tableId;
   private final TimeRange range;
   private final Sight sight;
-  private final long rowBytes;
+  private final StandingRows standing;
 
   /** Whether each entity also has the row that stood at the retention's horizon. */
   private final boolean carries;
@@ -71,10 +77,7 @@ final class PageReader {
 
   private @Nullable ExportCursor stop;
 
-  // Of the entity that is being read: its rows, their size, its last event time so far, and how
-  // many rows that has had.
-  private final List<Lifetime> rows = new ArrayList<>();
-  private long bytes;
+  // Of the entity that is being read: its last event time so far, and how many rows that has had.
   private long time;
   private long atTime;
 
@@ -95,7 +98,7 @@ final class PageReader {
     tableId = table == null ? TableSchema.DECISIONS_ID : table.id();
     range = export.rangeIn(catalog);
     sight = Sight.at(export.asOf(), table == null ? Loads.NONE : catalog::loadStates);
-    rowBytes = (long) BYTES_PER_CELL * (export.columnsIn(catalog).size() + 4);
+    standing = store.standing(tableId, sight);
     carries =
         table != null
             && table.kind() != Table.Kind.SOURCE
@@ -129,8 +132,6 @@ final class PageReader {
     if (stop != null || order < 0 || Long.compareUnsigned(entity.hash(), shardsLast) > 0) {
       return;
     }
-    rows.clear();
-    bytes = page.bytes();
     try {
       long first = firstTimeOf(entity);
       long from = order == 0 ? Math.max(first, start.time()) : first;
@@ -140,21 +141,21 @@ final class PageReader {
       visit(
           entity,
           new TimeRange(from, range.to()),
-          one -> {
-            long at = one.row().eventTime();
+          (row, since, until) -> {
+            long at = row.eventTime();
             atTime = at == time ? atTime + 1 : 1;
             time = at;
             // A purge takes the withdrawn rows between the one that is kept and the horizon.
-            return (at == from && atTime <= given) || (at > first && at < range.from()) || add(one);
+            return (at == from && atTime <= given)
+                || (at > first && at < range.from())
+                || add(entity, row, since, until);
           });
       // Last, since a purge may have taken some of its rows meanwhile.
       store.erased(tableId).requireKept(entity, export.asOf());
+      page.endEntity(/* isKept= */ true);
     } catch (FurrowException e) {
       e.rethrowUnless(ErrorCode.GONE);
-      rows.clear();
-    }
-    if (!rows.isEmpty()) {
-      page.add(entity, rows);
+      page.endEntity(/* isKept= */ false);
     }
   }
 
@@ -170,56 +171,59 @@ final class PageReader {
     }
   }
 
-  private void visit(EntityKey entity, TimeRange times, Predicate<Lifetime> visitor) {
+  private void visit(EntityKey entity, TimeRange times, Visitor visitor) {
+    Predicate<RowCells> stands = row -> visitor.take(row, row.acceptedAt(), Times.NEVER);
     if (export.versions()) {
-      store.lifetimes(tableId, entity, times, sight, visitor);
-      return;
+      store.lifetimes(
+          tableId, entity, times, sight, one -> visitor.take(one.row(), one.from(), one.until()));
+    } else if (table != null
+        && table.kind() != Table.Kind.SOURCE
+        && table.hadTopicBy(export.asOf())) {
+      Standings standings = Standings.of(store, table, entity, export.asOf(), sight);
+      store.history(
+          tableId,
+          entity,
+          times,
+          sight,
+          row ->
+              row.retraction()
+                  || standings.mend(row).standing() != RowVersion.Standing.CURRENT
+                  || stands.test(row));
+    } else {
+      standing.visit(entity, times, stands);
     }
-    Standings standings =
-        table != null && table.hadTopicBy(export.asOf())
-            ? Standings.of(store, table, entity, export.asOf(), sight)
-            : new Standings(null, export.asOf());
-    store.history(
-        tableId,
-        entity,
-        times,
-        sight,
-        row ->
-            row.retraction()
-                || standings.mend(row).standing() != RowVersion.Standing.CURRENT
-                || visitor.test(new Lifetime(row, row.acceptedAt(), Times.NEVER)));
   }
 
-  private boolean add(Lifetime one) {
-    rows.add(one);
-    bytes += rowBytes + textLength(one.row());
-    if (bytes >= BYTES) {
-      EntityKey entity = one.row().entity();
+  private boolean add(EntityKey entity, RowCells row, long from, long until) {
+    page.add(entity, row, from, until);
+    if (page.bytes() >= BYTES) {
       stop = new ExportCursor(entity.hash(), start.last(), entity, time, atTime);
     }
     return stop == null;
   }
 
-  private static long textLength(RowVersion row) {
-    long length = 0;
-    List<@Nullable Object> values = row.values();
-    for (int field = 0; field < values.size(); field++) {
-      length += values.get(field) instanceof String text ? text.length() : 0;
-    }
-    return length;
-  }
-
-  /** Keeps the rows as they are. */
+  /** Keeps the rows as objects. */
   static final class WholeRows implements Page {
+    private static final int BYTES_PER_CELL = 32;
+
     final List<Lifetime> all = new ArrayList<>();
+    private int kept;
     private long bytes;
 
     @Override
-    public void add(EntityKey entity, List<Lifetime> rows) {
-      all.addAll(rows);
-      for (Lifetime one : rows) {
-        bytes += BYTES_PER_CELL * (one.row().values().size() + 4L) + textLength(one.row());
+    public void add(EntityKey entity, RowCells row, long from, long until) {
+      RowVersion copy = row.copy();
+      all.add(new Lifetime(copy, from, until));
+      bytes += BYTES_PER_CELL * (copy.values().size() + 4L);
+      for (Object value : copy.values()) {
+        bytes += value instanceof String text ? text.length() : 0;
       }
+    }
+
+    @Override
+    public void endEntity(boolean isKept) {
+      all.subList(isKept ? all.size() : kept, all.size()).clear();
+      kept = all.size();
     }
 
     @Override
