@@ -36,6 +36,7 @@ def test_values_across_an_accepted_gap_are_marked(tmp_path: Path) -> None:
         assert client.read(1, [COUNT])[COUNT].status == "not_available"
         with pytest.raises(furrow.FurrowError, match="has a gap"):
             client.training_set(labels, {"n": COUNT})
+        assert [one["id"] for one in client.export("visits", tmp_path / "out")["gaps"]] == [gap.id]
 
         client.confirm_restore(reason="nothing else followed the backup")
         client.accept_gap(gap.id, reason="gone for good")

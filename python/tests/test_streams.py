@@ -123,6 +123,20 @@ def test_many_keys_are_read_at_both_times(client: furrow.Client, view: str) -> N
     assert read(event_time=AT + timedelta(hours=1), as_of=first) == [[7, None, 5], [7, None, 5], unknown]
 
 
+def test_labels_keep_their_order_and_a_bad_one_its_number(client: furrow.Client, view: str) -> None:
+    client.import_history(view, ROWS, *RANGE, available_after="0s")
+    keys = [random.choice(["1", "2", "3"]) for _ in range(140_000)]  # More than one call takes.
+    labels = pa.table({"borrower": keys, "event_time": pa.repeat(AT, len(keys))})
+
+    with pytest.warns(UserWarning, match="no table has the key"):
+        types = client.training_set(labels, {"type": f"{view}:type"}).table["type"]
+    assert types.to_pylist() == ["gebühr" if key == "1" else None for key in keys]
+
+    keys[7] = keys[9] = ""
+    with pytest.raises(furrow.FurrowError, match=r"^row 8: field 'borrower'"):
+        client.training_set(labels.set_column(0, "borrower", pa.array(keys)), {"type": f"{view}:type"})
+
+
 def test_an_export_has_the_rows_that_were_loaded(client: furrow.Client, view: str, tmp_path: Path) -> None:
     client.load(view, ROWS, *RANGE)
 

@@ -6,7 +6,7 @@ import warnings
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from datetime import datetime, timedelta
 from itertools import chain
 from pathlib import Path
@@ -22,6 +22,7 @@ from furrow._encoding import Table, dumps, pieces, records, require_columns, to_
 from furrow._export import export
 from furrow._folders import write_export
 from furrow._footer import require_no_header, require_no_totals
+from furrow._grouping import Grouping
 from furrow._http import Connection, path
 from furrow._intact import intact_key, intact_keys, require_intact, short_floats
 from furrow._manifest import Features, by_name, manifest_entry, spelled, with_categories
@@ -307,15 +308,16 @@ class Client:
             raise ValueError(f"the labels already have the columns {sorted(clashes)}")
         keys = _label_columns(table, outline["entity_column"], outline["inputs"])
         types = _label_types(outline["entity_column"], outline["inputs"])
-        asked: Iterator[tuple[int, Json]]
+        route, pinned = path("training-sets", "rows"), order | {"snapshot": outline["snapshot"]}
         if outline.get("takes_arrow") and (cast := as_arrow(keys, types)) is not None:
-            encoded = arrow_pieces(cast, outline["max_rows"], label)
-            asked = ((start, {"arrow_labels": piece}) for start, piece in encoded)
+            groups = Grouping(cast[outline["entity_column"]])
+            encoded = arrow_pieces(groups.applied(cast), outline["max_rows"], label)
+            asks = ((start, {"arrow_labels": piece}) for start, piece in encoded)
+            rows = groups.undone(self._rows_of(route, pinned, asks, {"labels": []}, groups.naming_rows_from))
         else:
             size = min(outline["max_rows"], _CELLS_PER_REQUEST // keys.num_columns)
             asked = ((start, {"labels": piece}) for start, piece in pieces(keys, size, label))
-        pinned = order | {"snapshot": outline["snapshot"]}
-        rows = self._rows_of(path("training-sets", "rows"), pinned, asked, {"labels": []})
+            rows = self._rows_of(route, pinned, asked, {"labels": []}, _rows_from)
         added = with_categories(rows, features)
         return pa.Table.from_arrays(table.columns + added.columns, table.column_names + added.column_names)
 
@@ -399,13 +401,20 @@ class Client:
                     return
 
     def _scores(self, order: Json, asks: Iterator[tuple[int, Json]]) -> pa.Table:
-        return self._rows_of(path("score-sets", "rows"), order, asks, {"keys": []})
+        return self._rows_of(path("score-sets", "rows"), order, asks, {"keys": []}, _rows_from)
 
-    def _rows_of(self, route: str, order: Json, asks: Iterator[tuple[int, Json]], nothing: Json) -> pa.Table:
+    def _rows_of(
+        self,
+        route: str,
+        order: Json,
+        asks: Iterator[tuple[int, Json]],
+        nothing: Json,
+        naming_rows: Callable[[int], AbstractContextManager[None]],
+    ) -> pa.Table:
         """Asks for a few pieces at a time. Without any, asking for `nothing` gives the columns."""
 
         def ask(start: int, body: Json) -> pa.Table:
-            with _rows_from(start):
+            with naming_rows(start):
                 stream = self._cluster.send("POST", route, order | body, wait=_LONG_WAIT)
             return pa.ipc.open_stream(stream.content).read_all()
 

@@ -76,7 +76,9 @@ final class ParquetPieces {
     FileMetaData footer = new FileMetaData().setVersion(1).setColumn_orders(new ArrayList<>());
     footer.addToSchema(new SchemaElement("schema").setNum_children(0));
     try (OutputStream out = open(target)) {
-      for (List<Rows> rows; !(rows = take(groupRows, GROUP_BYTES)).isEmpty(); ) {
+      for (List<Rows> rows = take(groupRows, GROUP_BYTES);
+          !rows.isEmpty();
+          rows = take(groupRows, GROUP_BYTES)) {
         begin(List.of(), rows, out);
       }
       return finish(footer, notes, out);

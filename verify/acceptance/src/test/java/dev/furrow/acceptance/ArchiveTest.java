@@ -329,6 +329,13 @@ class ArchiveTest {
 
   @Test
   @Order(8)
+  void anExportHasTheArchivedRows() {
+    assertThat(CLUSTER.cli().json("export", "taps", "--out", "exported").get("rows").asInt())
+        .isEqualTo(19 * (1_500 + 3 * (ACTIVE - BUSY)) + 1);
+  }
+
+  @Test
+  @Order(8)
   void anErasureIsPurgedOnlyOnceNoDrillKeepsTheOldFiles() {
     // The restores' holds expire by the real clock.
     S3.keys("history/backup/holds/").forEach(S3::delete);

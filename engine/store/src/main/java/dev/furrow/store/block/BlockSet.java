@@ -59,6 +59,11 @@ public final class BlockSet {
   private @Nullable TimeSet orAt;
   private int size;
   private int slotsUsed;
+
+  /** Only so many may have grown since the last release. */
+  private int slotsToWeigh;
+
+  private long slotBytes;
   private int borrowedUsed;
   private long heavyBytes;
 
@@ -78,6 +83,8 @@ public final class BlockSet {
     // Where the body is from, if it may be used again.
     @Nullable Object source;
     long offset;
+
+    long weighed;
 
     @Override
     public void run() {
@@ -181,10 +188,14 @@ public final class BlockSet {
   /** Lets go of its blocks and their parts, and returns the size of the buffers that it keeps. */
   public long release() {
     reset(Dictionaries.NONE, 0, 0);
-    long bytes = (long) VIEW_BYTES * views.length + records.bytes().length;
-    for (int i = 0; i < slots.size(); i++) {
-      bytes += slots.get(i).body.bytes().length + slots.get(i).columns.heldBytes();
+    for (int i = 0; i < Math.min(slotsToWeigh, slots.size()); i++) {
+      Slot slot = slots.get(i);
+      long held = slot.body.bytes().length + slot.columns.heldBytes();
+      slotBytes += held - slot.weighed;
+      slot.weighed = held;
     }
+    slotsToWeigh = slotsUsed;
+    long bytes = (long) VIEW_BYTES * views.length + records.bytes().length + slotBytes;
     for (int i = 0; i < borrowed.size(); i++) {
       bytes += borrowed.get(i).release();
     }
@@ -248,6 +259,7 @@ public final class BlockSet {
       return own;
     }
     int index = slotsUsed++ % SLOTS;
+    slotsToWeigh = Math.max(slotsToWeigh, slotsUsed);
     if (index == slots.size()) {
       slots.add(new Slot());
     }
