@@ -89,6 +89,7 @@ class ArchiveTest {
   private static long behind = 150 * Times.DAY;
   private static long writtenTo;
   private static int events;
+  private static int tapsMade;
 
   @BeforeAll
   static void passThreeMonths() {
@@ -331,7 +332,7 @@ class ArchiveTest {
   @Order(8)
   void anExportHasTheArchivedRows() {
     assertThat(CLUSTER.cli().json("export", "taps", "--out", "exported").get("rows").asInt())
-        .isEqualTo(19 * (1_500 + 3 * (ACTIVE - BUSY)) + 1);
+        .isEqualTo(tapsMade);
   }
 
   @Test
@@ -456,6 +457,7 @@ class ArchiveTest {
 
   private static Map<String, Object> tap(int borrower, long time) {
     int id = events++;
+    tapsMade++;
     String shop = String.valueOf((char) ('a' + id % 3));
     return Map.of(
         "borrower",
