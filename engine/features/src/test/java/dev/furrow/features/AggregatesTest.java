@@ -144,6 +144,11 @@ class AggregatesTest {
           .hasMessageContaining("over 200000 values for `latest_per`");
     }
     assertThat(heavyWork).as("the work of the second refusal").hasValue(0);
+    // As many numbers would fit in a live fold.
+    shard.define(
+        VIEW.formatted(7, "source: events, features: {f: {agg: count, latest_per: days}}"));
+    assertThatThrownBy(() -> read(live, shard.plan("v7@v1:f")))
+        .hasMessageContaining("over 200000 values for `latest_per`");
   }
 
   private void streamLoans(int from, int to, int loans) {

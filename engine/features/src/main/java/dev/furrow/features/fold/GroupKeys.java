@@ -21,6 +21,9 @@ final class GroupKeys {
               ? text.compareTo((String) other)
               : ((Long) one).compareTo((Long) other);
 
+  /** A text counts as one group more for each so many characters. */
+  private static final int CHARS_PER_GROUP = 128;
+
   private final LongSet seen = new LongOpenHashSet();
 
   /**
@@ -54,6 +57,11 @@ final class GroupKeys {
     }
     long value = block.value(field.slot(), row);
     return field.type().equals(FieldType.DOUBLE) ? Types.withoutNegativeZero(value) : value;
+  }
+
+  /** How many groups one counts as. */
+  static int weightOf(Object key) {
+    return 1 + (key instanceof String text ? text.length() / CHARS_PER_GROUP : 0);
   }
 
   /** About the memory that one takes in a map. */

@@ -21,10 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LatestPerValue extends Choice {
   /** What one read may hold, over all its fields and windows. */
-  static final int MAX_GROUPS = 200_000;
-
-  /** A text counts as one group more for each so many characters. */
-  private static final int CHARS_PER_GROUP = 128;
+  private static final int MAX_GROUPS = 200_000;
 
   /** A read with more waits for one of the few threads that may use much memory. */
   private static final int USUAL_GROUPS = 8_192;
@@ -86,7 +83,7 @@ final class LatestPerValue extends Choice {
 
   private void count(Object key) {
     bytes += GroupKeys.bytesOf(key);
-    int weight = 1 + (key instanceof String text ? text.length() / CHARS_PER_GROUP : 0);
+    int weight = GroupKeys.weightOf(key);
     if (fold.partials().areOnlySaved()) {
       groups += weight;
       if (groups > (fold.dropsLargeSets() ? NewestRows.MAX_SUMMARISED : MAX_IN_CHECKPOINT)) {
@@ -97,19 +94,25 @@ final class LatestPerValue extends Choice {
     if (latest.size() > MAX_IN_CHECKPOINT && fold.partials().stopsAtManyGroups()) {
       throw new ManyGroups();
     }
-    long held = fold.partials().addGroups(weight);
+    if (hold(weight) > USUAL_GROUPS) {
+      fold.partials().effort().expectHeavy();
+    }
+  }
+
+  /** Returns all that the read now holds. A live fold must answer nothing that a replay won't. */
+  private long hold(long more) {
+    long held = fold.partials().addGroups(more);
     if (held > MAX_GROUPS) {
       throw new FurrowException(
           ErrorCode.TOO_LARGE,
           "the entity has over %d values for `latest_per` in this read's windows; use a shorter window, or fewer windows"
               .formatted(MAX_GROUPS));
     }
-    if (held > USUAL_GROUPS) {
-      fold.partials().effort().expectHeavy();
-    }
+    return held;
   }
 
-  void keep(List<? extends Slice> rows) {
+  void keep(List<? extends Slice> rows, long theirGroups) {
+    var _ = hold(theirGroups);
     kept = rows;
   }
 

@@ -48,16 +48,11 @@ public final class LiveFold {
    * @param buildRows how many one read takes in, besides as many as it would have to fold anyway
    */
   public record Sizes(int stretchRows, int buildRows, long maxBytes) {
-    /** The least that a group takes, with its row. */
-    private static final int GROUP_BYTES = 150;
+    private static final long MOST_FOR_GROUPS = 32 << 20;
 
-    /**
-     * For a plan with a {@code latest_per}, which copies a row for each group. It must not hold
-     * more groups than a replay may.
-     */
+    /** For a plan with a {@code latest_per}, which copies a row for each group. */
     public Sizes forGroups(long room) {
-      return new Sizes(
-          stretchRows, buildRows, Math.min(room, (long) GROUP_BYTES * LatestPerValue.MAX_GROUPS));
+      return new Sizes(stretchRows, buildRows, Math.min(room, MOST_FOR_GROUPS));
     }
   }
 

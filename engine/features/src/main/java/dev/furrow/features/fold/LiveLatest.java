@@ -48,6 +48,7 @@ final class LiveLatest extends LiveMeasure {
 
   private Predicate<Object> isWanted = _ -> true;
   private long bytes;
+  private long groups;
 
   LiveLatest(Expr.Variable field, Stretches stretches, long maxBytes) {
     this.field = field;
@@ -106,6 +107,7 @@ final class LiveLatest extends LiveMeasure {
         lost.remove(key);
         latest.put(key, new Kept(pack, row));
         bytes += GroupKeys.bytesOf(key);
+        groups += GroupKeys.weightOf(key);
       }
     }
     packSparse();
@@ -119,6 +121,7 @@ final class LiveLatest extends LiveMeasure {
       pack.mask[row >> 6] &= ~(1L << row);
       pack.live--;
       bytes -= GroupKeys.bytesOf(key);
+      groups -= GroupKeys.weightOf(key);
     }
   }
 
@@ -167,7 +170,8 @@ final class LiveLatest extends LiveMeasure {
             packs.stream()
                 .filter(pack -> pack.live > 0)
                 .map(pack -> new ChosenRows(pack.rows, pack.mask.clone()))
-                .toList());
+                .toList(),
+            groups);
   }
 
   @Override

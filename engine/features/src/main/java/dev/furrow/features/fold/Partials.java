@@ -126,7 +126,7 @@ public final class Partials {
   }
 
   /** Adds to the groups that all its {@link LatestPerValue}s hold, and returns their number. */
-  long addGroups(int more) {
+  long addGroups(long more) {
     groups += more;
     return groups;
   }

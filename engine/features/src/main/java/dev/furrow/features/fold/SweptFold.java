@@ -41,8 +41,7 @@ public final class SweptFold {
     this.sizes = sizes;
     this.time = time;
     this.sight = sight;
-    LiveFold.Sizes own = plan.hasGroups() ? sizes.forGroups(sizes.maxBytes()) : sizes;
-    live = new LiveFold(plan, own, events, time, sight.acceptedBy());
+    live = new LiveFold(plan, sizes, events, time, sight.acceptedBy());
     era = events.era();
     steadyThrough = events.nextChangeOfLoads(sight.acceptedBy()) - 1;
     reach = span / (1 + rows / USUAL_CHANGED_TIMES);
