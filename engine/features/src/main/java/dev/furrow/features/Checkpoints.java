@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.ObjDoubleConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -217,22 +219,27 @@ public final class Checkpoints implements SegmentHook {
       this.random = random;
     }
 
+    /** It goes through all of the segment, so that the sample is spread over it. */
     void sampleOneAtLeast(Segment segment) {
       leastChecked = 1;
-      sample(segment);
+      sample(segment, visitor -> segment.forEachRun(run -> visitor.accept(run, share)));
     }
 
     void sample(Segment segment) {
+      sample(segment, visitor -> segment.sampleRuns(share, random, visitor));
+    }
+
+    private void sample(Segment segment, Consumer<ObjDoubleConsumer<List<Block>>> runs) {
       CheckpointPlan plan = wanted.plans().get(segment.tableId());
       Sidecars files = Sidecars.of(segment);
       if (plan == null || files.size() == 0 || segment.largeBlockCount() == 0) {
         return;
       }
       CheckpointTree tree = new CheckpointTree(plan.within(files.layout()));
-      segment.forEachRun(
-          run -> {
+      runs.accept(
+          (run, chance) -> {
             for (int first = 0; first < run.size() && !files.isDamaged(); first++) {
-              if (random.nextDouble() < share || checked < leastChecked) {
+              if (random.nextDouble() < chance || checked < leastChecked) {
                 check(tree, files, run, first);
               }
             }

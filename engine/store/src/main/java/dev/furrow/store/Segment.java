@@ -3,6 +3,8 @@ package dev.furrow.store;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjDoubleConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable file with some rows of one table. */
@@ -29,6 +31,12 @@ public interface Segment {
    * before. A run is valid only during its visit.
    */
   void forEachRun(Consumer<List<Block>> visitor);
+
+  /**
+   * Visits enough runs for a random share of the large blocks, without reading all of a large file.
+   * Each comes with the chance at which the visitor should take each of its blocks.
+   */
+  void sampleRuns(double share, RandomGenerator random, ObjDoubleConsumer<List<Block>> visitor);
 
   /**
    * Names a file of derived data. It is deleted with the segment, and left out of backups.

@@ -20,15 +20,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
+import java.util.function.ObjDoubleConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flushing, compaction and the memory budget, while readers and writers carry on. */
 class StorageTest {
@@ -204,6 +210,42 @@ class StorageTest {
           .doesNotHaveDuplicates()
           .hasSameElementsAs(ordinals)
           .startsWith(0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "1"})
+  void aSampleReadsPartOfALargeSegmentAndFavoursNoBlock(String cacheBytes) {
+    int entities = 6000;
+    int rows = Segment.LARGE_BLOCK_ROWS;
+    int samples = 200;
+    double share = 0.01;
+    try (Harness harness = new Harness(folder)) {
+      write(harness, 0, entities * rows, i -> Written.row(i / rows, i % rows, i, i));
+      harness.flush();
+      double[] chances = new double[entities];
+      int[] visits = {0};
+      ObjDoubleConsumer<List<Block>> visitor =
+          (run, chance) -> {
+            assertThat(run.getFirst().time(rows - 1)).isEqualTo(rows - 1);
+            chances[run.getFirst().ordinal()] += chance;
+            visits[0]++;
+          };
+      Random random = new Random(1);
+
+      System.setProperty("furrow.cacheBytes", cacheBytes);
+      try {
+        for (int sample = 0; sample < samples; sample++) {
+          harness.store.forEachSegment(segment -> segment.sampleRuns(share, random, visitor));
+        }
+      } finally {
+        System.clearProperty("furrow.cacheBytes");
+      }
+
+      DoubleSummaryStatistics each = Arrays.stream(chances).summaryStatistics();
+      assertThat(visits[0]).isLessThan(samples * entities / 5);
+      assertThat(each.getAverage() / samples).isBetween(0.9 * share, 1.1 * share);
+      assertThat(each.getMin()).isGreaterThan(each.getMax() / 5);
     }
   }
 

@@ -17,6 +17,9 @@ final class SegmentCursor implements Part.Cursor {
   /** With less for each entity, one long read costs less than a short one for each record. */
   private static final int SPARSE_BYTES = 16 * 1024;
 
+  /** In the place of the last record's end, which a scan should not read on from. */
+  private static final long SKIPPED = -1;
+
   private final SegmentFile segment;
   private final long[] slots = new long[HashIndex.LINE_WORDS];
   private final Buffer record = new Buffer();
@@ -26,6 +29,7 @@ final class SegmentCursor implements Part.Cursor {
   private RecordFile records;
   private long recordEnd;
   private long nextLine;
+  private long endLine = Long.MAX_VALUE;
   private int nextSlot = HashIndex.SLOTS;
   private long hash;
   private int directoryAt;
@@ -57,7 +61,7 @@ final class SegmentCursor implements Part.Cursor {
   public boolean next() {
     HashIndex index = records.index();
     while (nextSlot == HashIndex.SLOTS || slots[nextSlot] == 0) {
-      if (nextLine >= index.lines()) {
+      if (nextLine >= Math.min(endLine, index.lines())) {
         return false;
       }
       long at = index.lineOffset(nextLine);
@@ -75,6 +79,7 @@ final class SegmentCursor implements Part.Cursor {
     long offset = HashIndex.recordOffset(slots[nextSlot++]);
     visited++;
     if (records.file() instanceof DirectScan scan) {
+      recordEnd = recordEnd == SKIPPED ? offset : recordEnd;
       // The entity's bodies lie between the last record and its own.
       scan.hold(recordEnd, offset + RecordFile.RECORD_HEADER);
       scan.hold(recordEnd, offset + RecordFile.RECORD_HEADER + (int) scan.word(offset));
@@ -83,6 +88,15 @@ final class SegmentCursor implements Part.Cursor {
     }
     moveTo(offset);
     return true;
+  }
+
+  /** Goes on to the entities in some later lines of the index, and ends after them. */
+  void keepTo(long fromLine, long toLine) {
+    nextLine = fromLine;
+    endLine = toLine;
+    nextSlot = HashIndex.SLOTS;
+    visited = 0;
+    recordEnd = SKIPPED;
   }
 
   /** Reads the record at an offset. */

@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.ObjDoubleConsumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,12 @@ import org.slf4j.LoggerFactory;
  * it. So a quiet entity costs one read, and a busy one only the columns and blocks that are needed.
  */
 public final class SegmentFile implements StoredPart {
+  /** A sample reads whole stretches of so many lines of the index, or about 80 entities. */
+  private static final int STRETCH_LINES = 16;
+
+  /** It reads about so many at least, so that its size does not depend on a few of them. */
+  private static final int LEAST_STRETCHES = 8;
+
   /** The format that is written. */
   public static final int FORMAT = 2;
 
@@ -268,28 +276,55 @@ public final class SegmentFile implements StoredPart {
       } else if (!cursor.next()) {
         return;
       }
-      Background.pace();
-      blocks.reset(dictionaries, TimeRange.ALL.from(), TimeRange.ALL.to());
-      cursor.addBlocks(blocks);
-      List<Block> run = new ArrayList<>();
-      for (int i = blocks.size() - 1; i >= 0; i--) {
-        BlockView block = blocks.get(i);
-        if (block.isRedundant()) {
-          continue; // as reads of values do
+      left -= visitRuns(cursor, blocks, visitor);
+    }
+  }
+
+  @Override
+  public void sampleRuns(
+      double share, RandomGenerator random, ObjDoubleConsumer<List<Block>> visitor) {
+    long lines = records().index().lines();
+    double shareRead = Math.max(share, (double) LEAST_STRETCHES * STRETCH_LINES / lines);
+    if (shareRead >= 1 || largeBlockCount() == 0 || footer().busyRecords().length > 0) {
+      forEachRun(run -> visitor.accept(run, share));
+      return;
+    }
+    BlockSet blocks = new BlockSet();
+    SegmentCursor cursor = SegmentCursor.scanning(this);
+    for (long line = 0; line < lines; line += STRETCH_LINES) {
+      if (random.nextDouble() < shareRead) {
+        for (cursor.keepTo(line, line + STRETCH_LINES); cursor.next(); ) {
+          var _ = visitRuns(cursor, blocks, run -> visitor.accept(run, share / shareRead));
         }
-        if (!run.isEmpty() && !block.follows(run.getLast())) {
-          visitor.accept(run);
-          run = new ArrayList<>();
-        }
-        if (block.ordinal() >= 0) {
-          run.add(block);
-          left--;
-        }
-      }
-      if (!run.isEmpty()) {
-        visitor.accept(run);
       }
     }
+  }
+
+  /** Those of a cursor's entity. Returns how many blocks they have. */
+  private int visitRuns(SegmentCursor cursor, BlockSet blocks, Consumer<List<Block>> visitor) {
+    Background.pace();
+    blocks.reset(dictionaries, TimeRange.ALL.from(), TimeRange.ALL.to());
+    cursor.addBlocks(blocks);
+    int visited = 0;
+    List<Block> run = new ArrayList<>();
+    for (int i = blocks.size() - 1; i >= 0; i--) {
+      BlockView block = blocks.get(i);
+      if (block.isRedundant()) {
+        continue; // as reads of values do
+      }
+      if (!run.isEmpty() && !block.follows(run.getLast())) {
+        visitor.accept(run);
+        run = new ArrayList<>();
+      }
+      if (block.ordinal() >= 0) {
+        run.add(block);
+        visited++;
+      }
+    }
+    if (!run.isEmpty()) {
+      visitor.accept(run);
+    }
+    return visited;
   }
 
   @Override
