@@ -1,16 +1,17 @@
 # What is left of an event's cost
 
 **Problem.** Outside the score itself, a request of `harrow` cost about 110 µs: upkeep, applying, reading Kafka, peers, logs and the registry. The aim was 70, with upkeep at 30.
-**The aim is missed.** We found two faults that cost much in other cases, and about 6 µs for `harrow`. That figure is a sum of estimates, and no whole run separates it from other changes.
+**The aim is missed.** We found three faults that cost much in other cases, and about 6 µs for `harrow`. That figure is a sum of estimates, and no whole run separates it from other changes.
 
 ## What was kept
 
-Each part ran by itself on three cores of a busy machine. Where there are three figures, the old and the new build ran side by side, three times.
+Each part ran by itself on three cores of a busy machine. Where there are three figures, the old and the new build ran side by side, three times. The ranges are of six turns each.
 
 | Change | Before | After | µs a request, estimated |
 |---|---|---|---|
 | A backlog needs no look-ups while each entity keeps to one partition | 7,760 ms of applying in 20 s | 3,040 | None, unless a reader lags |
 | A summary's sets of values are sorted by radix | 2,503; 2,385; 2,426 µs for a borrower's day of payments | 1,758; 1,642; 1,762 | 8 in `fraud`, and none in `harrow` |
+| The nightly check reads only stretches of a large file | 564 MB and 216 to 335 ms for one file | 4 to 8 MB, and 3 to 8 ms | 4 at full size, and none in a slice |
 | A load's lone rows are flushed without passing through columns | 1,512; 1,646; 1,565 ns a row | 1,180; 1,299; 1,251 | 2.3 |
 | A record is parsed with fewer branches and stores | 2,306; 2,957; 2,637 ns from a fetched batch to a write | 2,125; 2,666; 2,491 | 1.5 |
 | A logged byte is copied less often between nodes | Not timed | | 1 |
@@ -25,6 +26,16 @@ A backlog that was older than the filters had every row looked up, on every copy
 
 A tail now keeps the partition of each entity's newest row, in a word that appending reads anyway. The figures are from one run each of three nodes at 37,500 events a second, which saturated the cores.
 Our first try had one bit for an entity with rows from several partitions. It gained nothing, since history that was posted over HTTP had set it for every entity. The bit now counts only for records from before the table's last such change.
+
+### A sample of 1% read everything
+
+The nightly job compares 1% of a shard's checkpoints with their rows. To draw them it went through every file, and where memory is short such a scan reads the bodies too.
+At [full size](../docs/sizing.md) that would be all 33 TB of one copy, each night. It now draws stretches of about 80 entities, and reads only those.
+A file of under about 650 entities is still read whole, and so are most of a slice's. A copy that takes another's checkpoints also goes through the whole file, to spread its sample.
+
+The comparing itself remains. It took about 90 µs a borrower with 34 days of history, which is 1 µs a request, and it grows with the history on the nodes.
+A store whose sample is under 20 has all its checkpoints checked, at a hundred times that. The benchmark's smaller slice is such a store, so **the slope is too low by about 10 µs,** where [we had guessed 5](upkeep-once.md#what-the-benchmark-leaves-out-or-gets-wrong).
+That is by calculation from a busy machine, and holds for the baseline too.
 
 ### Sets of values
 
@@ -67,6 +78,8 @@ A request brings 7.5 events, two rows of backfill and a decision, and each goes 
 | Peers and logs | 14 | 9 | An event's 62 bytes cross TLS up to three times, and are synced three times. |
 | The registry | 6 | 5 | A tick for each beat |
 | **All** | **115** | **72** | |
+
+The first two rows lack the 10 µs by which the slope is too low.
 
 Every one of those profiles is flat, and no single step that is left takes over 5 µs. At 20,000 requests a second, about 25 µs of all this is paid for each beat and not for each event.
 A total of 100 µs for a request would need another design, in which only one copy indexes and merges, and the others keep its files and the log. It would give up the copies' check of each other's merges, and their readiness to serve at once.
