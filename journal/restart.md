@@ -71,8 +71,7 @@ driver's own retries made it up to 1.2 s late.
 - Before 25.0.4 the JVM [does not notice a changed jar](https://github.com/openjdk/jdk/pull/29728), and would run the old code. The experiment names the file for its jars.
 - It does not notice a damaged file either, unless given `-XX:+VerifySharedSpaces`.
 
-So it helps only nodes of one core, takes over two minutes to make, and must be made again for each JDK build. It is kept under `experiments/start-cache`. Try it again once the
-Vector API is final, or a cache holds compiled code.
+So it seemed to help only nodes of one core. It takes over two minutes to make, and must be made again for each JDK build. It was left out then, and [taken in later](#the-start-cache).
 
 ## Mistakes in measuring
 
@@ -122,7 +121,63 @@ So the time still grows with the tails. At 230 ns eight cores take 1.6 GB a seco
 The warm-up began as soon as the models were loaded. If the stores took longer to open, it found no rows and ended at once, so `/ready` was true of a cold node. It now waits for the copies.
 A node also reports that it is cold, and the others and the Java client ask it last. No run has measured what that gains. It holds only for a minority, or after a full stop the first warm node would get everything.
 
-### Next
+## A timeline, and what was taken out
 
-- Open the stores and load the models from `fed-catalog` while the registry elects. About 5 CPU-seconds are idle then.
-- Try the ahead-of-time cache again. Loading and linking classes takes 5 CPU-seconds.
+The same set-up, with its whole log of 0.8 GB a node. The machine was shared, with a load of 60 to 100 on 32 virtual cores, and **the same work took up to twice as long from one run to the next.**
+One core proved too little for the driver and the broker, so the three nodes and those two shared seven cores, at 1,500 requests/s. Each figure is one run unless it says otherwise.
+We sampled each thread's CPU time every second.
+
+| Seconds | A node under load, before the compilers went first | CPU-seconds until 44 s |
+|---|---|---|
+| 0-7 | The JVM starts, and the main thread wires the node | 4 |
+| 7-10 | It reads the write-ahead log | 1 |
+| 8-16 | The registry reads its snapshot and log, passes its gate, and elects | 3 |
+| 16-30 | The stores open, two at a time | 5 |
+| 18-36 | They replay the log | 4 |
+| 30-42 | Models load, each once the store with its file is readable | 4 |
+| 26-50 | One node reads the backlog from Kafka | 4 |
+| Throughout | The compilers | 20 |
+| From 7 | Refusals, and the benchmark's polls for freshness, which pile up and are answered | 9 |
+| From 24 | Rehearsing the vector kernels, which the compiler does not get to | 2 to 4 |
+
+The cores are full throughout, so only less work helps, or cheaper work. With twenty busy threads each compiler gets a sixth of a core, and its queue never empties.
+Opening and replaying then cost 10 to 14 CPU-seconds, against 4 to 5 for opening without traffic.
+
+| Change | What it gained |
+|---|---|
+| The log is read while the registry elects, in pieces of 1 MiB past the page cache | Under load the direct reads ended after 12 s, and reads through the page cache after 18. Without traffic, a node could score after 17.6 s, against 21 and 24, with the next three changes too. |
+| An ONNX message's fields are found in one pass | Loading 76 models took 3.0 CPU-seconds, against 3.8 and 4.1. |
+| Models' files are read on a thread that does not yield | They had shared the nice threads for heavy work. Under load, 44 s after the start, two nodes had got through half of their models or less. Afterwards all had loaded after about 45 s. |
+| [Primaries stay put](slow-nodes.md#primaries-that-went-round) | There were 8 to 12 rounds of new epochs while the stores opened, and once one node got all 12 shards. Now there are 1 to 4, with even shares. |
+| A backlog is replayed on as many threads as there are cores, and the kernels' rehearsal yields | The rehearsal fell from 2-4 CPU-seconds to 1.2. The rest was within the noise: 45 s to 90%, against over 48. |
+| Only the quick compiler, as a bound on what holding the other back could gain | Nothing: 17.1 s against 17.6 without traffic. It saved 8 CPU-seconds on a core that was idle. Not kept. |
+
+### Compilers first
+
+COMPILERS
+
+### The start cache
+
+Without traffic, a node with the cache could score after 16.3 s and 29 CPU-seconds, against 20.9 s and 35. It was listening after 4.1 s, against 7.4. Under load the registry had a leader after about 9 s, against 14.
+That run still took 50 s to 90%, since the compilers were starved as before.
+
+- A record that was made with the vector module loaded late can't be turned into a cache, so the nodes that record do without vectors.
+- By default the cache also holds adapters in machine code. The JVM warned that two of their names collided, so `StartCache` leaves them out.
+- A node could make its own cache from a list of its classes. We did not build that: it would have no profiles, and would put code into the data folder.
+
+### What is left
+
+- **The time still grows with the tails.** Serving from the spills would mean 360 files for a score. A cheaper step is to load a node's own primaries first, and let its other copies confirm writes from their logs alone.
+  That cuts the wait to a third, but needs a new state in the replication protocol, and was not built. Here the spills are a fourteenth of the CPU. On a full node they are most of it.
+- Two cores can't reach 15 s. A node needs about 25 CPU-seconds before its first score, even with the cache and no traffic, and then has a backlog to read.
+- Refusals are held for up to 400 ms, and still take a tenth of a starting node.
+
+## A node that returns
+
+On separate machines at the full rate, a node that had been away for 30 s copied all 12 of its stores, since no peer's log reached back. The log kept 1 GiB, which is half a minute there.
+
+| Option | Verdict |
+|---|---|
+| A larger allowance | Every start would read all of it, and every disk hold it. |
+| Every copy keeps its log while a node is down | Only the primary knows when the member has caught up, which may be minutes after its return. |
+| **The primary keeps its log while a member is far behind, for up to ten minutes** | Chosen, as `UnfetchedLog`. Stores are still saved at the usual size, so a restart replays no more. It was tested, but not timed at that rate. |

@@ -32,6 +32,19 @@ The first two rows differ in too much to be compared. The first also left little
 We took the drain for a matter of pacing the copying, and paced that first. The first run showed no copying to pace. Its profile had flushes, look-ups and reads of the log, because
 the cluster was young enough for its logs to hold all history. A real cluster's never do, but a benchmark's may.
 
+## A split that stood still
+
+On three crowded cores a split finished one of four shards in 3.5 minutes. We blamed pacing, and were wrong. We ran `furrow faults local --kinds SPLIT --faults 1 --seed 5 --nodes 3` on three cores.
+One node took 19 s to make a shard's first child, and had not made the second 37 s later. In a later run's thread dumps the one flush thread was busy in 26 samples: 15 in a sync, 5 writing the catalog, and 2 waiting for its pace.
+Each flush syncs a file for each of some thirty tables, so the line never emptied.
+
+| Found | Now |
+|---|---|
+| Each child asked for a flush of its own, and each waited twice in the line. | One flush serves both, and it goes first. So does the save before a copy is lent. Both are still paced. |
+| The parent and both children had to be within 200 ms on every node at once. Busy nodes seldom are, least of all while they apply each write three times. | A child must be within 200 ms of its parent, which may lag by 2 s. |
+
+SPLITRUN
+
 ## What is left
 
 - Run `--scenario drain` and `--scenario split` on cores of their own.

@@ -48,6 +48,9 @@ Below level 6 each copy writes its own summaries, so a rolling upgrade from 0.5.
 No copy is named to build them. A copy asks the others when it has written a segment, and waits only for one that is already building, or that is asking too and comes first by name.
 A named builder would have held up the others' merges whenever its own queue was longer.
 
+After power cuts, nodes logged that they ignored 30 files of checkpoints. That is by design: neither a built nor a taken file is synced, since each page's checksum names its segment and blocks, and is verified at every read.
+A segment's later file may outlive its first, but is read only where both span the same blocks. Reads fold rows until the routine build, every 10 s, has replaced the file, so only time is lost.
+
 ## Why flushes and merges are still made three times
 
 The network's threads take 1.6 to 2.2 ns a byte with TLS, on both sides together (`experiments/upkeep-once`). In ns for a row of 41 bytes:

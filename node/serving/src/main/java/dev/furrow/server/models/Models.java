@@ -22,6 +22,7 @@ import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -174,7 +175,10 @@ public final class Models implements AutoCloseable {
   private void preload(Catalog catalog) {
     if (!catalog.models().equals(preloaded)) {
       preloaded = catalog.models();
-      inService(catalog).forEach(this::get);
+      // On a node that is starting, a model's file waits for its store, and holds up the line.
+      inService(catalog)
+          .sorted(Comparator.comparing(version -> version.spec().artifact() != null))
+          .forEach(this::get);
     }
   }
 
