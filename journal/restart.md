@@ -154,7 +154,12 @@ Opening and replaying then cost 10 to 14 CPU-seconds, against 4 to 5 for opening
 
 ### Compilers first
 
-COMPILERS
+As root, we gave the quick compiler nice -10 and the optimizing one -5. With the cache, 90% were then answered after 30 s, against 50, and opening and replaying took 7 CPU-seconds, against 12 to 14.
+
+A node has no right to raise a priority, and [lasting ones lose](#what-we-tried-on-one-core). So `CompilersFirst` makes every other thread nicer by 9, and the optimizing compiler by 4. When the warm-up ends, the compilers become as nice as the rest.
+The price is a process that stays at nice 9, which matters only beside busy programs in its own cgroup. Its one run here took 48 s, but a whole test suite began on the same cores during it.
+
+On a machine of its own, at 3,000 requests/s, `482d666e4` answered 90% after 30 s, and `e1a180606` after 32 and 28. That build has the first four changes of the table, so **they gain nothing there that two runs can show.**
 
 ### The start cache
 

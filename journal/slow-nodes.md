@@ -120,11 +120,24 @@ On such cores the registry's leader also changed 14 times in six minutes, by Raf
 
 ## The whole scenario
 
-SICK
+These are of `harrow` with 300 borrowers on three nodes of two cores, through the Java client, with each fault for 10 s and then the node's return. The figures are the worst p99 in 10 s, in ms. No score was stale, and none was wrong.
+
+| Fault | `482d666e4`, own machine, 3,000/s | `e1a180606`, the same, two runs | A crowded machine, 1,000/s, calm p99 21 |
+|---|---|---|---|
+| 25% of its CPU | | | 39 |
+| 6% | 5.3 | 4.9, 4.4 | 21 |
+| A slow disk | | | 29 |
+| Frozen | 7.4 | 37.7, 7.9 | 26 |
+| Cut off | 208 | 172, 155 | 151 |
+| Killed | 6.7 | 7.5, 6.5 | 162, as its start shared the others' cores |
+
+The host starved three more runs on the machine of its own, and they are left out. One cut missed 0.048%, and nothing else was missed. The faults of a run hit one node in turn, so after the first it may have had no primaries.
+**A kill and 6% of the CPU hold 15 ms, a freeze did in two runs of three, and a cut does not.**
+
 
 ## What is left
 
-1. **At 6% the hand-over still shows,** in seconds with a p99 of 20 to 40 ms. The other nodes' compilers take a third of a core for some seconds, beside half as many requests again.
+1. At 6% the hand-over can still show on a crowded machine, in seconds with a p99 of 20 to 40 ms. The other nodes' compilers take a third of a core for some seconds, beside half as many requests again.
 2. Plain callers that ask `/ready` once a second can't hold 15 ms in 10 s. That allows 0.3 s of one node's requests to be late, and the verdict alone takes 1.2 s.
 3. A reader of ranges or of a mirror still starts afresh when it gains partitions, and any reader does when it loses some. A gained partition's first record waits for a check against the broker, on the reader's own thread.
 4. A frozen or cut-off node is judged at 1.5 s. A cut-off node keeps `/ready` for 5 s, as it can't hear the verdict.
