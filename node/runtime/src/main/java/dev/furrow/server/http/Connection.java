@@ -10,6 +10,7 @@ import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.scheduling.Governor;
 import dev.furrow.server.scheduling.LoopQueue;
+import dev.furrow.server.scheduling.Ticket;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
@@ -278,7 +279,10 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
   }
 
   private void enter(LoopQueue queue, Exchange exchange) {
-    if (exchange.pass().ticket().whyEnded() instanceof FurrowException ended) {
+    Ticket ticket = exchange.pass().ticket();
+    if (ticket.wasShed()) {
+      guard(() -> end(exchange, shedding(exchange), null));
+    } else if (ticket.whyEnded() instanceof FurrowException ended) {
       guard(() -> end(exchange, null, ended));
     } else {
       exchange.enter(queue);
@@ -460,6 +464,15 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
         && outbox.oldest() instanceof Exchange oldest
         && oldest.pass instanceof Exchange.Pass first
         && LoopQueue.ofThisLoop().isCrowdedBy(first.ticket().team());
+  }
+
+  private static Response shedding(Exchange exchange) {
+    Ticket ticket = exchange.pass().ticket();
+    return exchange
+        .route()
+        .sheddings
+        .computeIfAbsent(
+            ticket.team(), _ -> refusal(exchange, Objects.requireNonNull(ticket.whyEnded())));
   }
 
   private static Response refusal(Exchange exchange, Throwable thrown) {

@@ -2,6 +2,7 @@ package dev.furrow.server.http;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.node.NotFoundCheck;
+import dev.furrow.server.scheduling.Account;
 import dev.furrow.timeline.Timeline;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,9 @@ public final class Routes {
     int bodyLimit = DEFAULT_BODY_LIMIT;
     Function<FurrowException, Response> errors = Response::error;
     private List<String> queryNames = List.of();
+
+    /** What each team is told when it is shed, which must cost as little as can be. */
+    final Map<Account, Response> sheddings = new ConcurrentHashMap<>();
 
     private Route(
         HttpMethod method, String pattern, Access access, Function<Route, AsyncHandler> handler) {
