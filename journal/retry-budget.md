@@ -18,6 +18,10 @@ that is behind may have missed the recovery. A header serves the inference proto
 | Hedges and retries on equal terms | Hedges would empty the budget whenever the cluster is a little slow. They now leave the last 40. |
 | No refunds | A caller with many writes under way would wait seconds for its turn after a failover. A retry that ends in success is given back. |
 
+**Free hedges.** A hedge was free if its node had answered nothing since the call left. On twelve machines, 360 clients each sent a node about six calls a second, so every late node was silent too.
+Hedges added 22 to 44% to the nodes' scores, and most when the cluster was slowest. A hedge is now free only after 100 ms of silence: in a test with three late nodes, 150 calls had made 420 attempts. The calls that a freeze catches are paid for from the reserve, and later ones avoid the node.
+We have not repeated that run.
+
 ## Result
 
 On the machines of [the sick nodes' runs](sick-nodes.md#results), with the broker frozen and a Java client that asks for one model. One run each.

@@ -44,6 +44,9 @@ final class Call {
   private static final long PROBE_AFTER = MILLISECONDS.toNanos(500);
   private static final long SILENCE = MILLISECONDS.toNanos(250);
 
+  /** To a client with few calls, every node that is a little late is silent too. */
+  private static final long FROZEN_AFTER = MILLISECONDS.toNanos(100);
+
   /** A losing attempt usually ends soon, which saves its connection and clears its node. */
   private static final long LOSER_GRACE = SECONDS.toNanos(1);
 
@@ -196,10 +199,14 @@ final class Call {
   }
 
   private boolean mayFollow(Attempt previous, Endpoint next) {
-    if (previous.node.avoided() && !next.avoided()) {
+    boolean isHedge = request.isLookup() && pending.contains(previous);
+    boolean isDown =
+        previous.node.avoided()
+            && (!isHedge || System.nanoTime() - previous.beganAt > FROZEN_AFTER);
+    if (isDown && !next.avoided()) {
       return true;
     }
-    if (request.isLookup() && pending.contains(previous)) {
+    if (isHedge) {
       // A hedge is a second evaluation even if it wins, so it is never refunded.
       return dispatcher.budget.spend(Purpose.HEDGE);
     }

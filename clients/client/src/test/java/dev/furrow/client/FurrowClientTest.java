@@ -473,6 +473,27 @@ class FurrowClientTest {
     assertThat(received()).hasSizeLessThan(500 + budgetOf(500, began));
   }
 
+  /** Each has no other call under way, so it is silent for as long as it is late. */
+  @Test
+  void nodesThatAreAllALittleLateAreHedgedOnlyWithinTheBudget() {
+    FurrowClient client = client(config().withHedgeAfter(Duration.ofMillis(2)));
+    for (FakeNode node : nodes) {
+      Function<Received, Reply> usual = node.answers;
+      node.answers =
+          request ->
+              new CompletableFuture<Reply>()
+                  .completeOnTimeout(usual.apply(request), 8, TimeUnit.MILLISECONDS)
+                  .join();
+    }
+    long began = System.nanoTime();
+
+    for (int i = 0; i < 150; i++) {
+      client.score(ASK);
+    }
+
+    assertThat(received()).hasSizeLessThan(150 + budgetOf(150, began));
+  }
+
   @Test
   void changesWaitForTheBudgetAndAllGoThroughInTheEnd() throws InterruptedException {
     FurrowClient client = client(config());
