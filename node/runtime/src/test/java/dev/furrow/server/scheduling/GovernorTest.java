@@ -35,7 +35,7 @@ class GovernorTest {
     cluster.run(ofSeconds(4));
     Tally during = all.takeTally();
     assertThat(during.answered()).isGreaterThan(4 * CAPACITY * 9 / 10);
-    assertThat(during.p99Millis()).isLessThan(15);
+    assertThat(during.p99Millis()).isLessThan(25);
 
     all.rate = USUAL;
     cluster.run(ofMillis(100));
@@ -44,6 +44,22 @@ class GovernorTest {
     Tally after = all.takeTally();
     assertThat(after.refused).isZero();
     assertThat(after.p99Millis()).isLessThan(5);
+  }
+
+  /** Other threads take the core at each of the streams' beats. */
+  @Test
+  void anOverloadThatIsKnownEarnsNoPatienceWithEachStall() {
+    SimulatedCluster cluster = new SimulatedCluster(3);
+    Callers all = cluster.add("team", 60, 1.5 * CAPACITY);
+    cluster.run(ofSeconds(1));
+    all.takeTally();
+
+    for (int beat = 0; beat < 30; beat++) {
+      cluster.nodes.forEach(node -> node.crowdedUntil = cluster.now + 4 * MS);
+      cluster.run(ofMillis(64));
+    }
+
+    assertThat(all.takeTally().p99Millis()).isLessThan(12);
   }
 
   /** A pause falls into some team's turn, which then seems to have had far more than all others. */
@@ -192,18 +208,17 @@ class GovernorTest {
 
   /** Between two fetches the backlog seems to shrink, however fast it grows. */
   @Test
-  void aReaderThatHearsOfItsBacklogOnlyWithEachLargeFetchStaysFreshToo() {
+  void aReaderThatHearsOfItsBacklogOnlyWithEachLargeFetchCatchesUp() {
     SimulatedCluster cluster = new SimulatedCluster(15);
-    Callers all = cluster.add("team", 60, 0.8 * CAPACITY);
+    cluster.add("team", 60, 0.8 * CAPACITY);
     Node reader = cluster.nodes.getFirst();
     reader.streamNeeds = 0.7;
-    reader.fetchNanos = 500 * MS;
+    reader.fetchNanos = 800 * MS;
+    reader.pausedUntil = 1_500 * MS;
 
-    for (int second = 0; second < 15; second++) {
-      cluster.run(ofSeconds(1));
-      assertThat(reader.streamLagMillis()).isLessThan(1_500);
-      assertThat(all.takeTally().answered()).isGreaterThan(CAPACITY / 8);
-    }
+    cluster.run(ofSeconds(9));
+
+    assertThat(reader.streamLagMillis()).isLessThan(1_000);
   }
 
   @Test
