@@ -3,21 +3,18 @@ package dev.furrow.features.fold;
 import dev.furrow.features.expr.Expr;
 import dev.furrow.store.Dictionary;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** {@link DistinctValues} or {@link Frequencies}, as how many rows have each value. */
 final class LiveValues extends LiveMeasure {
   static final int ENTRY_BYTES = 32;
-  private static final int STRING_BYTES = 40;
 
   private final Measure measure;
 
   /** By order key, or by code in the dictionary. */
   private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
 
-  private final Object2IntOpenHashMap<String> uncoded = new Object2IntOpenHashMap<>();
-  private long uncodedChars;
+  private final TextCounts uncoded = new TextCounts();
   private @Nullable Dictionary dictionary;
 
   /** No text with a code below this is among the uncoded. */
@@ -59,16 +56,8 @@ final class LiveValues extends LiveMeasure {
     if (code >= 0) {
       count(numbers, code, change);
     } else {
-      countUncoded(text, change);
+      uncoded.add(text, change);
     }
-  }
-
-  private void countUncoded(String text, int change) {
-    int before = uncoded.size();
-    if (uncoded.addTo(text, change) + change == 0) {
-      uncoded.removeInt(text);
-    }
-    uncodedChars += (long) (uncoded.size() - before) * text.length();
   }
 
   /** A text may have got its code after some of its rows were counted. */
@@ -77,10 +66,10 @@ final class LiveValues extends LiveMeasure {
     if (dictionary instanceof Dictionary codes) {
       int size = codes.size();
       // The last code may have been counted in the size before it could be found.
-      for (int code = Math.max(0, knownCodes - 1); code < size && !uncoded.isEmpty(); code++) {
-        int count = uncoded.getInt(codes.text(code));
+      for (int code = Math.max(0, knownCodes - 1); code < size && uncoded.size() > 0; code++) {
+        int count = uncoded.countOf(codes.text(code));
         count(numbers, code, count);
-        countUncoded(codes.text(code), -count);
+        uncoded.add(codes.text(code), -count);
       }
       knownCodes = size;
     }
@@ -99,15 +88,11 @@ final class LiveValues extends LiveMeasure {
     numbers
         .long2IntEntrySet()
         .fastForEach(one -> frequencies.add(one.getLongKey(), one.getIntValue()));
-    uncoded
-        .object2IntEntrySet()
-        .fastForEach(one -> frequencies.add(one.getKey(), one.getIntValue()));
+    uncoded.forEach(frequencies::add);
   }
 
   @Override
   long bytes() {
-    return (long) ENTRY_BYTES * numbers.size()
-        + (long) (ENTRY_BYTES + STRING_BYTES) * uncoded.size()
-        + Character.BYTES * uncodedChars;
+    return (long) ENTRY_BYTES * numbers.size() + uncoded.bytes();
   }
 }

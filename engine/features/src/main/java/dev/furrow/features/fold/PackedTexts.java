@@ -41,6 +41,24 @@ final class PackedTexts {
     return places[place];
   }
 
+  /** The number of a text that has one, and else 0. */
+  int find(String text) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    return count == 0 ? 0 : places[placeOf(utf8, 0, utf8.length)];
+  }
+
+  String text(int number) {
+    return new String(bytes, ends[number - 1], bytesOf(number), UTF_8);
+  }
+
+  int bytesOf(int number) {
+    return ends[number] - ends[number - 1];
+  }
+
+  int count() {
+    return count;
+  }
+
   void clear() {
     allowance.giveBack(taken);
     taken = 0;
