@@ -20,7 +20,9 @@ that is behind may have missed the recovery. A header serves the inference proto
 
 **Free hedges.** A hedge was free if its node had answered nothing since the call left. On twelve machines, 360 clients each sent a node about six calls a second, so every late node was silent too.
 Hedges added 22 to 44% to the nodes' scores, and most when the cluster was slowest. A hedge is now free only after 100 ms of silence: in a test with three late nodes, 150 calls had made 420 attempts. The calls that a freeze catches are paid for from the reserve, and later ones avoid the node.
-We have not repeated that run.
+
+**Probes.** A client probed each node that it avoided four times a second. On 24 nodes whose stream was stale, all were soon avoided, and 360 clients sent 30,000 probes a second, which kept the stream from catching up.
+A client now sends four a second in all, besides those of a node that holds one of its changes. We have repeated neither run.
 
 ## Result
 

@@ -159,7 +159,10 @@ final class Call {
     }
     int choice = 0;
     while (choice < untried.size() && untried.get(choice).avoided()) {
-      dispatcher.probeSometimes(untried.get(choice++));
+      choice++;
+    }
+    if (choice > 0) {
+      dispatcher.probeOneOf(untried.subList(0, choice));
     }
     choice %= untried.size();
     if (request.isLookup() && request.node() == null && isHeldBackFrom(untried.get(choice))) {

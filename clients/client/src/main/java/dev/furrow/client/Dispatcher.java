@@ -37,6 +37,7 @@ final class Dispatcher implements AutoCloseable {
   private final EventLoopGroup group;
   private final List<Loop> loops = new ArrayList<>();
   private final AtomicLong nextLook = new AtomicLong(System.nanoTime());
+  private final AtomicLong nextProbe = new AtomicLong(nextLook.get());
   private volatile long nextRefresh = nextLook.get();
   private final AtomicBoolean refreshPlanned = new AtomicBoolean();
   private final Set<RegistryChange> changes = ConcurrentHashMap.newKeySet();
@@ -178,6 +179,18 @@ final class Dispatcher implements AutoCloseable {
                 refreshPlanned.set(false);
                 refreshSometimes();
               });
+    }
+  }
+
+  /**
+   * A few times a second in all. When every node is avoided, a probe of each by every client would
+   * outnumber the scores.
+   */
+  void probeOneOf(List<Endpoint> avoided) {
+    long now = System.nanoTime();
+    long due = nextProbe.get();
+    if (now - due >= 0 && nextProbe.compareAndSet(due, now + LOOK_EVERY)) {
+      probeSometimes(avoided.get(ThreadLocalRandom.current().nextInt(avoided.size())));
     }
   }
 

@@ -52,6 +52,9 @@ final class FakeNode implements AutoCloseable {
   /** How many of those, and of the questions for the time, came while it was frozen. */
   final AtomicInteger heldUp = new AtomicInteger();
 
+  final AtomicInteger probes = new AtomicInteger();
+  volatile boolean isReady = true;
+
   volatile Function<Received, Reply> answers = request -> new Reply(200, "{}");
   volatile String topology = "{\"shards\":0,\"nodes\":[],\"placement\":[]}";
   volatile LongSupplier time = Times::wallClock;
@@ -125,6 +128,10 @@ final class FakeNode implements AutoCloseable {
   }
 
   private Reply housekeep(Received request) {
+    if (request.path().equals("/ready")) {
+      probes.incrementAndGet();
+      return isReady ? new Reply(200, "{}") : Reply.error(503, "unavailable");
+    }
     if (!request.path().equals("/v1/time")) {
       return new Reply(200, topology);
     }

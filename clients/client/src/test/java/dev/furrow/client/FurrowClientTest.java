@@ -473,6 +473,26 @@ class FurrowClientTest {
     assertThat(received()).hasSizeLessThan(500 + budgetOf(500, began));
   }
 
+  @Test
+  void aClientThatAvoidsEveryNodeProbesNoMoreOftenThanForOne() {
+    FurrowClient client = client(config().withHedgeAfter(NEVER));
+    nodes.forEach(
+        node -> {
+          node.isReady = false;
+          node.answers =
+              request -> node.received.size() == 1 ? Reply.HANG_UP : Reply.error(503, "stale");
+        });
+    long began = System.nanoTime();
+
+    while (System.nanoTime() - began < TimeUnit.SECONDS.toNanos(1)) {
+      awaitRefusal(client.scoreAsync(ASK));
+    }
+
+    int probes = nodes.stream().mapToInt(node -> node.probes.get()).sum();
+    long quarters = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began) / 250;
+    assertThat(probes).isLessThanOrEqualTo(1 + (int) quarters);
+  }
+
   /** Each has no other call under way, so it is silent for as long as it is late. */
   @Test
   void nodesThatAreAllALittleLateAreHedgedOnlyWithinTheBudget() {
