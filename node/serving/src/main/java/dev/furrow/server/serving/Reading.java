@@ -147,6 +147,7 @@ public final class Reading implements RouteGroup {
         request -> read(request).thenApply(answer -> Response.of(Response.JSON, answer)));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose takes up the inner future.
   private CompletableFuture<byte[]> read(Request request) {
     Actor recipient = request.actor();
     return request.body().length < WIDE_BYTES
