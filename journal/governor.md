@@ -53,7 +53,7 @@ in any standing queue starved some callers that wait for their answers, so it ne
 
 **What did not help.** Shedding after 10 ms of standing, in place of 20, made the simulated p99 worse. Putting the C2 compiler at nice 10 changed nothing that one pair of runs could show, at 31 ms against 32, though we did not confirm that the value took hold.
 
-## Where overload stands
+## Where overload stood then
 
 The target is 90% of the capacity answered at a p99 of 25 ms. **The p99 is missed in every run.** No capacity was searched for: the figure in the table is a guess, and the nodes' compilers still took 17 to 27% of their CPU.
 No answer was wrong. In the benchmark's runs no score was stale, and no write or health check failed, but the writes' p99 was 110 to 730 ms.
@@ -78,12 +78,64 @@ The two collapses were tried on six nodes of one core, which were much slower th
 **What limits it.** A loop has one thread's weight. On a core that it shares with the compilers and a reader it gets 20 to 35%, in turns of some milliseconds, and at 33 µs each the refusals alone can use that up.
 The callers then run out of connections, and their requests age where no node can see them.
 
-**Next.**
-1. Lower the compilers' priority once a node is warm. They are its largest load that the governor can't pace.
-2. Rest the loops for refusals too while a stream loses ground, and don't give a stream up while every score needs it.
-3. Run `overload-fraud`, the proxy, `calm`, `neighbours` and `busy-keys` on cores of their own, three times, with a capacity that was searched for. The first, third and last have not been run with the governor.
-4. Give a busy key's first fold a thread that is not nice. It is not paced, but still runs at nice 10.
-5. Have the loaders' `Pace` and the disk's races use the governor and the one budget.
+## The governor that never governed
+
+All that follows ran on eight cores of a Xeon at 2.1 GHz that nothing else was to use, with a disk that other work shared. Each figure is of one run unless it says otherwise.
+A throwaway trace recorded each request's wait for its first turn and the rest of its time, each gap between a loop's slices, each slow read, the pauses and the loops' share.
+
+We had blamed the collapse on refusals, and on giving a stream up too soon. The trace showed that **the loops' share never fell below 74%.** The process's governor was a static field above the constants that
+it is made from, so its memory lasted 0 ns, and each review began again from the whole. The rule that puts writes first never held either. Every test made a governor of its own, after the constants were set.
+
+Six nodes of one core took 166,000 events/s, and then 8,000 scores/s over four entities. The broker and the driver shared two cores. A reader needs about 42% of its core.
+
+| Build | Answered at 2,000/s | At 8,000/s, after 25 s | Lag |
+|---|---|---|---|
+| As it was | 1,754 | 0 | Over 5 s |
+| The compiler at nice 7 from the warm-up's end, alone | 1,377 | 0 | Over 5 s |
+| The governor remembers, and `Backlog` measures from fetch to fetch | 978 | 0 | Over 5 s, from the leader's node alone |
+| Also the compiler at nice 10, once the loops have under two fifths | 1,807 | 1,695 | 1.6 s |
+
+- A reader hears of its topic's end only with each fetch, so its backlog seemed to shrink in between. In simulation, with fetches of 0.8 s, it was still 2.1 s behind after nine seconds, and is now under one.
+- With the loops at their least, the compiler still took 27 to 30% of the leader's core, and the reader 28%. A nice value can't be taken back without privileges, so that is the last resort.
+- [A nice compiler from the start](../experiments/governor/nice-compilers.patch) lost. Cold nodes with full cores were still compiling after 70 s, and answered 3,900 of 4,300 scores a second.
+
+## Where an answer waits
+
+Three nodes of one core, plain callers with TLS. The table has the p99 in ms, in a steady overload.
+
+| Wait | `standard` | `harrow` | Cause | Cure |
+|---|---|---|---|---|
+| For the first turn | 17 to 19 | 17 to 20 | Each time that shedding cleared the queue, it could stand for 20 ms again. | A loop that can't catch up has no such grace: 6, on `harrow`. |
+| After it | 2 | 30 to 70 | A third to a half of the reads took over 4 ms, on the shared disk and behind the loop's gaps. | None |
+| In the socket, and in the caller | About 5 | | The loop waits for its core, and collections take 15 to 35 ms on one core. | None |
+| In a process's first overload | 100 to 250, for a second | The same | Refusing is cold code, and the compilers take a third of the core. | Each team's refusal is written once; not measured alone. |
+
+**The kernel's knobs did little.** We set them on running nodes, for 9 s each at 15,000 requests/s, before the first cure.
+
+| Setting | Answered/s | p99 ms |
+|---|---|---|
+| None; two phases, the second with the compiler at nice 10 | 7,936; 7,404 | 26.5; 25.0 |
+| The compiler at nice 10, as a key turned busy | 5,247 | 35.4 |
+| Also slices of 0.5 ms for the loop | 7,093 | 23.5 |
+| All other threads 5 nicer than the loop | 7,111 | 27.9 |
+| Also slices of 1 ms for the loop | 7,618 | 22.6 |
+| Slices of 0.5 ms for all other threads | 6,147 | 27.6 |
+
+This kernel ticks every 4 ms, and a thread that does not call it keeps its core until then, whatever its slice. In a C program, a loop at 40% beside six busy threads had a p99 of 6.8 ms with them at nice 10,
+5.5 with a short slice too, 4.1 at nice 19, and 1.6 under `SCHED_IDLE`, as if alone. We did not take `SCHED_IDLE`: leaving it needs privileges, and on a crowded machine such a thread holds its locks for seconds.
+
+## What neighbours cost
+
+| Neighbour | What the trace showed | Cure |
+|---|---|---|
+| Wide reads | Each took 3 to 4 ms of the loop to parse, and as much of a `read` thread to prove long. | They start on the `slow` threads. Inside nodes of two cores the others' p99 is then 5 to 9 ms, and was 34 to 58 on one core. |
+| A portfolio | Its parsed keys stayed alive throughout, and collections took 60 to 80 ms on one core. | They are let go. Collections take 18 to 42 ms on two cores. |
+| Training over a million distinct texts | A live fold held half a million strings, and collections took up to 240 ms. | `TextCounts` packs them. |
+| A slow model | The loop stood for 290 ms as the model's process started, and the p99 was 5 to 8 ms afterwards. | None. We suspect the benchmark's limit on the node's memory, which that process shares. |
+| A key that turns busy | The compiler took 75% of a core for 3 s, and the others' p99 was 43 ms, as in the calm before. | None |
+
+**What still stands beside the governor.** `Cores` and the `excess` threads bound how many of a team's reads compute at once, while any number wait for a page. An allowance is paid afterwards, so it can't do that.
+The disk's races earn one for a hundred waits and two for each win, where forwards earn one in ten. One budget would let a slow disk spend what a dead node's retries need.
 
 ## Background work
 
