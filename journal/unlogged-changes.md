@@ -27,6 +27,25 @@ The first two leave a new transaction id in `pg_inherits` and `pg_type`. A colum
 The tester also found a partitioned table's `TRUNCATE`, and a new partition's first row, stale for nothing. A trigger and `furrow.follow` now record those in their own transactions.
 
 **What it can't see.** A replica identity that is changed and put back leaves only a transaction id that every `GRANT` changes too. It matters only under a constant `DEFAULT` time.
-MySQL, Oracle and SQL Server have no such function yet. Their connectors publish DDL, which could be read; none of them has been run here.
+
+## MariaDB
+
+Its real connector had never been run. With the guide's settings the table was stale for good, since an idle binlog triggers no heartbeat until `connect.keep.alive.interval.ms` is short. `apply` now asks for that.
+Of 23 cases against SQL, the 12 with logged changes or harmless DDL were right, and 11 were wrong and unmarked: nine of DDL, a cascading foreign key, and a session with `binlog_format=STATEMENT`.
+
+The connector publishes each statement, so `SchemaLog` reads those, and needs nothing in the database. It goes by words and not by a grammar, so it counts whatever it does not know to be harmless. A snapshot's `CREATE TABLE` shows a cascade.
+Ten of the 11 are now marked, and the 12 stay right. For the last the connector only logs a warning and sends nothing, so no reader can know. That run was a script, and the suite has only `SchemaLogTest`.
+
+Oracle's and SQL Server's connectors have not been run, so their DDL is not read.
+
+## A table's broker that Connect can't reach
+
+Heartbeats then pass while the table's changes wait in the producer, and Furrow sees an idle table. Nothing was built for this.
+
+| Option | Why not yet |
+|---|---|
+| A short `delivery.timeout.ms` | Each pause of a broker would fail the connector until someone restarts it. |
+| Connect's exactly-once delivery | It should end it, since a heartbeat commits with all before it. It needs distributed workers, and was not run. |
+| Count the changes that Debezium's transaction topic announces | Tombstones and repeats make the offsets only a lower bound. |
 
 **Tests.** Eight `UNLOGGED` cases of `DebeziumChangesTest`, and three migrations that must stay unmarked.

@@ -18,7 +18,8 @@ A row that is sent again is dropped, and in a load becomes a retraction, since l
 
 A merchant's decision that names the borrower is the merchant's record, so it stays, with `(erased)` for the key. Readers show that from the erasure on, so they need no note, and the purge only writes what they show.
 
-A null or a missing key was the first plan. But a replay takes a null for a real one, and a gate counts a missing key against its candidate. `Entities` and `Inputs` answer 410 for the word, so no path can score it.
+A null or a missing key was the first plan. But a replay takes a null for a real one, and a gate counts a missing key against its candidate. `Gatherer` and `Inputs` take the word for a value that is gone, so no path can score it.
+A tester (a model) then found the key in a refusal that quoted an input, and in a node's recent calls, and that one such label failed a whole training set. A label still does if the word is in a numeric input.
 
 **Tests.** `NamedKeysTwinTest`, and `NamedKeysTest`, which searches a real node's files.
 

@@ -21,7 +21,7 @@ public record Entities(@JsonValue SortedMap<String, @Nullable EntityKey> keys) {
   /** What a decision has in place of another entity's key that was erased, also in an input. */
   public static final String ERASED = "(erased)";
 
-  private static final EntityKey ERASED_KEY = EntityKey.of(ERASED);
+  public static final EntityKey ERASED_KEY = EntityKey.of(ERASED);
 
   public static final int MAX_TYPES = 64;
 
@@ -78,8 +78,8 @@ public record Entities(@JsonValue SortedMap<String, @Nullable EntityKey> keys) {
   }
 
   /**
-   * Throws BAD_INPUT unless a read has one key for each of its types, and GONE for {@link #ERASED}.
-   * Other types are ignored, since a caller can't know which version holds an alias.
+   * Throws BAD_INPUT unless a read has one key for each of its types. Other types are ignored,
+   * since a caller can't know which version holds an alias.
    *
    * @param subject the type that {@code entity} names, if the read has any
    */
@@ -92,9 +92,6 @@ public record Entities(@JsonValue SortedMap<String, @Nullable EntityKey> keys) {
     for (String type : others) {
       if (!keys.containsKey(type)) {
         throw FurrowException.badInput("entities lacks the key of " + type + "; null is allowed");
-      }
-      if (ERASED_KEY.equals(keys.get(type))) {
-        throw erased(type);
       }
     }
   }

@@ -122,7 +122,11 @@ public record Inputs(RowBatch rows, int row, Gathered gathered) {
       } else if (!rows.types().get(field).equals(type)) {
         throw new IllegalArgumentException("input " + field + " must be a " + type);
       } else if (type.equals(FieldType.STRING)) {
-        values.setText(indexes[field], (String) rows.boxed(field, row));
+        String text = (String) rows.boxed(field, row);
+        if (Entities.ERASED.equals(text)) {
+          throw Entities.erased(fields.get(field).name());
+        }
+        values.setText(indexes[field], text);
       } else {
         values.set(indexes[field], rows.value(field, row));
       }

@@ -11,6 +11,9 @@ import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Request;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +43,7 @@ class NamedKeysTest {
       views:
         - {name: seen, version: 1, team: cards, source: visits, features: {all: {agg: count, window: 5d}}}
         - {name: drawn, version: 1, team: cards, source: draws, features: {all: {agg: count, window: 5d}}}
+        - {name: asked, version: 1, team: cards, inputs: {borrower: long}, features: {twice: {expr: 2 * borrower}}}
         - {name: sold, version: 1, team: cards, source: sales, features: {
             buyers: {agg: count_distinct, of: borrower, window: 5d},
             total: {agg: sum, of: amount, window: 5d}}}
@@ -51,7 +55,7 @@ class NamedKeysTest {
   private FurrowClient client;
 
   @Test
-  void aPurgeTakesTheKeyOutOfOtherEntitiesRows() {
+  void aPurgeTakesTheKeyOutOfOtherEntitiesRows() throws IOException {
     Owner owner = Owner.of(CLUSTER);
     try (FurrowClient admin = owner.client()) {
       client = admin;
@@ -67,6 +71,13 @@ class NamedKeysTest {
           "both",
           "features: ['sold@v1:total', 'drawn@v1:all']\nmodel: {kind: linear, weights: [1, 1], missing: 0}");
       String decision = decide("annq7x");
+      owner.promote(
+          "counted",
+          "features: ['sold@v1:total', 'asked@v1:twice']\nmodel: {kind: linear, weights: [1, 1], missing: 0}");
+      Map<String, Object> mistaken =
+          Map.of("entity", 0, "inputs", Map.of("borrower", "annq7x"), "durable", true);
+      assertThatThrownBy(() -> client.post("/v1/models/counted/score", mistaken))
+          .hasMessageContaining("annq7x");
       String innocent = decide("bob");
       String before = read("buyers", null).get("as_of").asString();
       eraser.purge("annq7x");
@@ -88,6 +99,17 @@ class NamedKeysTest {
 
       assertThat(client.post("/v1/decisions/search", Map.of("model", "both")).toString())
           .contains("\"borrower\":\"(erased)\"", "\"till\":\"4\"");
+      String row = "0,%s," + Times.format(Times.wallClock() - Times.SECOND) + "\n";
+      Path labels =
+          CLUSTER
+              .cli()
+              .write(
+                  "labels.csv",
+                  "shop,borrower,event_time\n" + row.formatted("(erased)") + row.formatted("bob"));
+      Path built = labels.resolveSibling("built.csv");
+      CLUSTER.cli().text("training-set", labels, "--model", "both", "--version", 1, "--out", built);
+      assertThat(Files.readAllLines(built).get(1)).endsWith("true,false");
+      assertThat(Files.readAllLines(built).get(2)).contains(",60,");
       assertThat(client.send(Request.get("/v1/decisions/" + decision)).status()).isEqualTo(410);
       assertThat(client.get("/v1/decisions/" + innocent).toString())
           .contains("\"reproduced\":true");

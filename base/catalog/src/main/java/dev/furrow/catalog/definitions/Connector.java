@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param name its {@code topic.prefix}
  * @param table the database's, as its last one to three names
  * @param heartbeats the topic of the changes that its {@code heartbeat.action.query} makes
+ * @param schemaChanges the topic of its DDL, if that is read
  * @param viewId the column that tells a view's rows apart; null for a source
  * @param since when the table became a mirror
  * @param sweptAt when the last snapshot or truncation that every shard has swept began, by the
@@ -20,13 +21,22 @@ public record Connector(
     String table,
     String heartbeats,
     String notifications,
+    @Nullable String schemaChanges,
     @Nullable String viewId,
     @Micros long since,
     long sweptAt,
     @Nullable String formerTopicId) {
   public Connector with(long mirrorSince, long resetAt, @Nullable String topicIdBefore) {
     return new Connector(
-        name, table, heartbeats, notifications, viewId, mirrorSince, resetAt, topicIdBefore);
+        name,
+        table,
+        heartbeats,
+        notifications,
+        schemaChanges,
+        viewId,
+        mirrorSince,
+        resetAt,
+        topicIdBefore);
   }
 
   public boolean hasSwept() {

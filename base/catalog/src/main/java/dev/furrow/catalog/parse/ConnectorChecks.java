@@ -58,7 +58,14 @@ final class ConnectorChecks {
     }
   }
 
+  static boolean readsBinlog(Element connector) {
+    return new ConnectorChecks(connector).value("connector.class").matches(".*(mysql|mariadb).*");
+  }
+
   private void everyChangeIsSent() {
+    if (readsBinlog(connector)) {
+      allow("include.schema.changes", "a statement that changes rows unlogged is not seen", "true");
+    }
     require("skipped.operations", "none", "changes are dropped, and by default a TRUNCATE is");
     allow("errors.tolerance", DROPS_CHANGES, "none");
     allow("event.processing.failure.handling.mode", DROPS_CHANGES, "fail");
@@ -88,12 +95,10 @@ final class ConnectorChecks {
   }
 
   private void silenceShows() {
-    expect(
-        "heartbeat.interval.ms",
-        millis ->
-            millis.matches("[1-9]\\d{0,3}") && Integer.parseInt(millis) <= LONGEST_HEARTBEAT_MILLIS,
-        "1000",
-        "a stopped connector looks like an idle table");
+    requireOften("heartbeat.interval.ms", "a stopped connector looks like an idle table");
+    if (readsBinlog(connector)) {
+      requireOften("connect.keep.alive.interval.ms", "an idle database gets no heartbeats");
+    }
     if (value("connector.class").matches(".*(mysql|mariadb|oracle|sqlserver).*")) {
       expect(
           "heartbeat.action.query",
@@ -108,6 +113,15 @@ final class ConnectorChecks {
         channels -> items(channels).contains("sink"),
         "sink",
         "the rows that a snapshot no longer has are kept");
+  }
+
+  private void requireOften(String key, String harm) {
+    expect(
+        key,
+        millis ->
+            millis.matches("[1-9]\\d{0,3}") && Integer.parseInt(millis) <= LONGEST_HEARTBEAT_MILLIS,
+        "1000",
+        harm);
   }
 
   private void heartbeatsReport() {

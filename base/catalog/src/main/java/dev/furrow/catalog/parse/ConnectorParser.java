@@ -70,6 +70,7 @@ final class ConnectorParser {
                         settings.error(
                             "only its notifications show a snapshot, so the connector needs `notification.enabled.channels: sink` and `notification.sink.topic.name: %s.notifications`"
                                 .formatted(name)))),
+        ConnectorChecks.readsBinlog(settings) ? name : null,
         table.optional("features").isPresent() ? viewIdOf(table) : null,
         Times.NEVER,
         0,

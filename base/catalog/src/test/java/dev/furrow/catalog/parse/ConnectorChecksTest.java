@@ -91,6 +91,8 @@ class ConnectorChecksTest {
     assertThatThrownBy(() -> parse("json")).hasMessageContaining("furrow.heartbeat('cards')");
     settings.put("connector.class", "io.debezium.connector.mysql.MySqlConnector");
     settings.put("heartbeat.action.query", "UPDATE b SET n");
+    assertThatThrownBy(() -> parse("json")).hasMessageContaining("connect.keep.alive.interval.ms");
+    settings.put("connect.keep.alive.interval.ms", "1000");
     assertThatThrownBy(() -> parse("json")).hasMessageContaining("name the topic of the table");
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * Puts {@link Entities#ERASED} in place of the erased keys that another entity's decision names: in
@@ -25,7 +26,10 @@ import tools.jackson.databind.node.ObjectNode;
 public record KeysInDecisions(ErasedKeys keys, long through) {
   /** The fields that can have some. */
   public static final List<Integer> FIELDS =
-      List.of(Decision.TABLE.indexOf("inputs"), Decision.TABLE.indexOf("entities"));
+      List.of(
+          Decision.TABLE.indexOf("inputs"),
+          Decision.TABLE.indexOf("entities"),
+          Decision.TABLE.indexOf("refusal"));
 
   public static KeysInDecisions of(Catalog catalog) {
     boolean applies = catalog.cluster().level().isAtLeast(Level.V0_6);
@@ -59,14 +63,16 @@ public record KeysInDecisions(ErasedKeys keys, long through) {
     if (time > keys.newestAt()) {
       return null;
     }
+    if (!json.startsWith("{")) {
+      return hiddenInRefusal(json, time);
+    }
     ObjectNode object = null;
     boolean hasChanged = false;
     for (String type : keys.entityTypes()) {
       // A purge asks this of every decision, and most need no parsing.
-      if (json.startsWith("{") && json.contains(type)) {
+      if (json.contains(type)) {
         object = object == null ? Json.MAPPER.readTree(json).asObject() : object;
-        if (keyIn(object.path(type)) instanceof EntityKey key
-            && keys.of(List.of(type)).erasedSince(key, through) >= time) {
+        if (isErased(type, object.path(type), time)) {
           object.put(type, Entities.ERASED);
           hasChanged = true;
         }
@@ -75,7 +81,29 @@ public record KeysInDecisions(ErasedKeys keys, long through) {
     return hasChanged ? String.valueOf(object) : null;
   }
 
-  private static @Nullable EntityKey keyIn(JsonNode value) {
+  /** A refusal may quote an input's value, which may have quotes of its own. */
+  private @Nullable String hiddenInRefusal(String text, long time) {
+    for (String type : keys.entityTypes()) {
+      String opening = "field '" + type + "': '";
+      int from = text.indexOf(opening) + opening.length();
+      for (int to = text.indexOf('\'', from);
+          from >= opening.length() && to >= 0;
+          to = text.indexOf('\'', to + 1)) {
+        if (isErased(type, StringNode.valueOf(text.substring(from, to)), time)) {
+          return text.substring(0, from) + Entities.ERASED + text.substring(to);
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean isErased(String type, JsonNode value, long time) {
+    return keyIn(value) instanceof EntityKey key
+        && keys.of(List.of(type)).erasedSince(key, through) >= time;
+  }
+
+  /** Null if the value can't be a key. */
+  public static @Nullable EntityKey keyIn(JsonNode value) {
     try {
       return value.isString() || value.isNumber() ? EntityKey.of(value.asString()) : null;
     } catch (FurrowException noKey) {

@@ -318,6 +318,10 @@ public final class Gatherer {
       for (String type : part.keyColumns()) {
         keys.add(type.equals(plan.subject()) ? ask.entity() : ask.given().keys().get(type));
       }
+      if (keys.contains(Entities.ERASED_KEY)) {
+        column.answers()[row] = Answer.GONE;
+        continue;
+      }
       column.keys()[row] = CompositeKey.of(keys);
       if (column.keys()[row] == null) {
         column.answers()[row] = missing(part, Feeds.Lag.NONE);

@@ -7,6 +7,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedKeys;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
+import dev.furrow.server.decisions.KeysInDecisions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -208,7 +209,7 @@ public final class RecentCalls {
     calls.forEach(
         (way, call) -> {
           if (call.time <= erasures.newestAt()
-              && keysOf(call.question().request())
+              && keysOf(call.question().request(), erasures)
                   .anyMatch(key -> erasures.lastOfHash(key.hash()) >= call.time)) {
             remove(way);
             revision++;
@@ -216,9 +217,13 @@ public final class RecentCalls {
         });
   }
 
-  private static Stream<EntityKey> keysOf(ScoreRequest request) {
+  private static Stream<EntityKey> keysOf(ScoreRequest request, ErasedKeys erasures) {
+    Stream<EntityKey> inInputs =
+        Stream.ofNullable(request.inputs())
+            .flatMap(inputs -> erasures.entityTypes().stream().map(inputs::path))
+            .flatMap(value -> Stream.ofNullable(KeysInDecisions.keyIn(value)));
     return Stream.concat(
-        Stream.of(request.entity()),
+        Stream.concat(Stream.of(request.entity()), inInputs),
         Stream.ofNullable(request.entities())
             .flatMap(others -> others.keys().values().stream())
             .filter(Objects::nonNull));

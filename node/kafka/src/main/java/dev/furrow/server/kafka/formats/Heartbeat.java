@@ -19,7 +19,7 @@ public record Heartbeat(long committedAt, long sentAt, @Nullable List<Unlogged> 
    * The last thing that may have changed rows without a record.
    *
    * @param column empty for the whole table
-   * @param at when it was noticed, by the database's clock
+   * @param at when it was noticed. A heartbeat gives that by the database's clock.
    */
   public record Unlogged(String column, long at, String what) {}
 

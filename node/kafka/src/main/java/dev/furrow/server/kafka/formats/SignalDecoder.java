@@ -6,11 +6,12 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.server.kafka.client.Assignment;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Reads a connector's heartbeats or notifications, which are encoded as its changes are. */
+/** Reads a connector's heartbeats, notifications or DDL, which are encoded as its changes are. */
 public final class SignalDecoder implements AutoCloseable {
   /**
    * A step of a whole snapshot.
@@ -19,6 +20,19 @@ public final class SignalDecoder implements AutoCloseable {
    */
   public record Notification(
       String connector, String type, String table, boolean hasSucceeded, long at) {}
+
+  /**
+   * One statement of DDL.
+   *
+   * @param isOfSnapshot whether it only describes a table as a snapshot found it
+   */
+  public record SchemaChange(
+      String connector,
+      String database,
+      List<String> tables,
+      String statement,
+      boolean isOfSnapshot,
+      long sentAt) {}
 
   private final @Nullable SchemaRegistry registry;
   private final RecordFormat format;
@@ -35,6 +49,19 @@ public final class SignalDecoder implements AutoCloseable {
   /** See {@link Envelope#heartbeat}. Throws BAD_INPUT for a record that is no change. */
   public @Nullable Heartbeat heartbeat(ByteBuffer value, Connector connector) {
     return new Envelope(format.outline(value).tree()).heartbeat(connector);
+  }
+
+  /** Throws BAD_INPUT for any other record, which may have been one. */
+  public SchemaChange schemaChange(ByteBuffer value) {
+    JsonNode tree = format.outline(value).tree();
+    JsonNode source = tree.path("source");
+    return new SchemaChange(
+        source.path("name").asString(""),
+        source.path("db").asString(""),
+        List.of(source.path("table").asString("").split(",")),
+        tree.path("ddl").asString(""),
+        source.hasNonNull("snapshot") && !source.path("snapshot").asString("").equals("false"),
+        Envelope.micros(tree.path("ts_ms")));
   }
 
   /** Null for any other record. It throws if the record may be one, but can't be read. */

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the heartbeats and notifications of a mirror's connector, on a thread of its own. A
- * heartbeat counts only once the notifications that were sent before it are read.
+ * heartbeat counts only once the notifications and DDL that were sent before it are read.
  */
 final class ConnectorWatch implements AutoCloseable {
   private static final String SUBJECT = "connector";
@@ -107,10 +107,15 @@ final class ConnectorWatch implements AutoCloseable {
 
   private void follow() {
     try (SignalTopic beats = new SignalTopic(connector.heartbeats());
-        SignalTopic notes = new SignalTopic(connector.notifications())) {
+        SignalTopic notes = new SignalTopic(connector.notifications());
+        SignalTopic ddl =
+            connector.schemaChanges() instanceof String topic ? new SignalTopic(topic) : null) {
       // An old heartbeat that is dated ahead would pass for a new one.
       beats.open().seekToEnd(List.of());
       notes.open().seekToBeginning(List.of());
+      if (ddl != null) {
+        ddl.open().seekToBeginning(List.of());
+      }
       for (long heardAt = System.nanoTime(); !closed; ) {
         List<Heartbeat> heard = new ArrayList<>();
         for (ByteBuffer value : beats.poll()) {
@@ -120,7 +125,16 @@ final class ConnectorWatch implements AutoCloseable {
           }
         }
         long now = clock.getAsLong();
-        readToEnd(notes);
+        readToEnd(
+            notes,
+            value -> {
+              if (notes.decoder.notification(value) instanceof SignalDecoder.Notification step) {
+                log.add(step);
+              }
+            });
+        if (ddl != null) {
+          readToEnd(ddl, value -> unlogged.add(ddl.decoder.schemaChange(value)));
+        }
         ChangeStamp last = log.last();
         snapshot = last;
         // Nothing else shows that the connector follows this table, and has sent its older rows.
@@ -147,22 +161,18 @@ final class ConnectorWatch implements AutoCloseable {
     }
   }
 
-  private void readToEnd(SignalTopic notes) {
-    Consumer<ByteBuffer, ByteBuffer> consumer = notes.open();
+  private void readToEnd(SignalTopic topic, java.util.function.Consumer<ByteBuffer> reader) {
+    Consumer<ByteBuffer, ByteBuffer> consumer = topic.open();
     Map<TopicPartition, Long> ends = consumer.endOffsets(consumer.assignment());
-    if (consumer.partitionsFor(connector.notifications()).size() != ends.size()) {
-      throw FurrowException.unavailable(connector.notifications() + " has gained partitions");
+    if (consumer.partitionsFor(topic.name).size() != ends.size()) {
+      throw FurrowException.unavailable(topic.name + " has gained partitions");
     }
     while (ends.entrySet().stream()
         .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
       if (closed) {
         throw FurrowException.unavailable("the reader has stopped");
       }
-      for (ByteBuffer value : notes.poll()) {
-        if (notes.decoder.notification(value) instanceof SignalDecoder.Notification step) {
-          log.add(step);
-        }
-      }
+      topic.poll().forEach(reader);
     }
   }
 

@@ -7,13 +7,20 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.kafka.formats.Heartbeat;
+import dev.furrow.server.kafka.formats.SignalDecoder;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Judges whether a heartbeat reports a change of a mirror's rows that no snapshot has brought. */
+/**
+ * Judges whether a heartbeat or the DDL reports a change of a mirror's rows that no snapshot has
+ * brought.
+ */
 final class UnloggedChanges {
   private final Connector connector;
+  private final SchemaLog statements;
 
   /** By column, from when the table has read it. The whole table is the empty name. */
   private final Map<String, Long> readSince = new HashMap<>(Map.of("", Times.BEGINNING));
@@ -23,6 +30,7 @@ final class UnloggedChanges {
 
   UnloggedChanges(Table table) {
     connector = requireNonNull(table.connector());
+    statements = new SchemaLog(connector, column -> readSince.containsKey(adjusted(column)));
     TableSchema schema = table.schema();
     Map<String, Long> byName = new HashMap<>();
     for (int field = 0; field < schema.fields().size(); field++) {
@@ -38,13 +46,18 @@ final class UnloggedChanges {
         .forEach((alias, column) -> read(alias, byName.getOrDefault(column, Times.BEGINNING)));
   }
 
+  /** Takes each record of the connector's topic of DDL, in order. */
+  void add(SignalDecoder.SchemaChange change) {
+    statements.add(change);
+  }
+
   private void read(String column, long since) {
     readSince.merge(adjusted(column), since, Math::min);
   }
 
-  /** As a connector spells a name for Avro. */
+  /** As a connector spells a name for Avro, and in one case, which MySQL's statements ignore. */
   private static String adjusted(String column) {
-    return column.replaceAll("\\W", "_").replaceFirst("^\\d", "_$0");
+    return column.replaceAll("\\W", "_").replaceFirst("^\\d", "_$0").toLowerCase(Locale.ROOT);
   }
 
   /**
@@ -57,16 +70,27 @@ final class UnloggedChanges {
       return "the heartbeats say nothing of %s, so the table is stale; run `SELECT furrow.follow('%1$s')` from deploy/postgres-heartbeat.sql, with the connector's publication, and have the connector take a snapshot"
           .formatted(connector.table());
     }
+    if (connector.schemaChanges() != null) {
+      return statements.fault() instanceof String fault
+          ? fault
+          : firstSince(resetAt, statements.changes(), 0, "ALTER TABLE /* furrow.vouch */ %s");
+    }
     skew = Math.min(skew, beat.sentAt() - beat.committedAt());
-    for (Heartbeat.Unlogged change : beat.unlogged()) {
-      long at = change.at() + skew;
+    return firstSince(resetAt, beat.unlogged(), skew, "SELECT furrow.vouch('%s')");
+  }
+
+  private @Nullable String firstSince(
+      long resetAt, List<Heartbeat.Unlogged> changes, long shift, String vouching) {
+    for (Heartbeat.Unlogged change : changes) {
+      long at = change.at() + shift;
       if (at >= resetAt && at >= readSince.getOrDefault(adjusted(change.column()), Times.NEVER)) {
-        return "%s%s %.200s at %s, so rows may have changed without a record, and the table is stale; have the connector take a snapshot, or run `SELECT furrow.vouch('%2$s')` if none did"
+        return "%s%s %.200s at %s, so rows may have changed without a record, and the table is stale; have the connector take a snapshot, or run `%s` if none did"
             .formatted(
                 change.column().isEmpty() ? "" : "the column %.200s of ".formatted(change.column()),
                 connector.table(),
                 change.what(),
-                Times.format(change.at()));
+                Times.format(change.at()),
+                vouching.replace("%s", connector.table()));
       }
     }
     return null;

@@ -14,7 +14,8 @@ class ConnectorSignalsTest {
 
   private final ConnectorLag lag = new ConnectorLag(2);
   private final SnapshotLog log =
-      new SnapshotLog(new Connector("db", "public.payments", "beats", "notes", null, 0, 0, null));
+      new SnapshotLog(
+          new Connector("db", "public.payments", "beats", "notes", null, null, 0, 0, null));
 
   @Test
   void aHeartbeatThatMayHaveOvertakenChangesCountsOnlyOnceTheirPartitionIsQuiet() {

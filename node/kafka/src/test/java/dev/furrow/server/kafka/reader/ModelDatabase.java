@@ -73,7 +73,7 @@ final class ModelDatabase {
     notifications =
         new SnapshotLog(
             new Connector(
-                "db", "public.payments", "beats", "notes", isView ? "id" : null, 0, 0, null));
+                "db", "public.payments", "beats", "notes", null, isView ? "id" : null, 0, 0, null));
   }
 
   void change(@Nullable Payment before, @Nullable Payment after) {
