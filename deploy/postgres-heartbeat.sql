@@ -176,6 +176,11 @@ BEGIN
     EXECUTE format('CREATE OR REPLACE TRIGGER furrow_truncated AFTER TRUNCATE ON %s
                     EXECUTE FUNCTION furrow.truncated()', target);
   END IF;
+  FOR part IN SELECT oid FROM furrow.family(target) leaf WHERE relkind = 'r' AND oid <> target
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = leaf.oid AND tgname = 'furrow_emptied') LOOP
+    EXECUTE format('CREATE TRIGGER furrow_emptied BEFORE TRUNCATE ON %s
+                    EXECUTE FUNCTION furrow.emptied()', part);
+  END LOOP;
   -- A partition that is empty now brings no rows, whatever it holds by the next heartbeat.
   UPDATE furrow.followed SET shape = jsonb_set(shape, '{files}', (
       SELECT coalesce(jsonb_object_agg(oid, relfilenode), '{}') FROM furrow.family(target)
@@ -204,6 +209,16 @@ BEGIN
   PERFORM furrow.vouch(TG_RELID) FROM furrow.followed
   WHERE (schema_name, table_name) = (TG_TABLE_SCHEMA, TG_TABLE_NAME)
   HAVING bool_and(furrow.shape(publication, schema_name, table_name) ->> 'fault' IS NULL);
+  RETURN NULL;
+END
+$$;
+
+-- A partition that is truncated twice in one transaction keeps its file, so this forgets the file.
+CREATE OR REPLACE FUNCTION furrow.emptied() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE furrow.followed SET shape = jsonb_set(shape, ARRAY['files', TG_RELID::text], '"0"')
+  WHERE shape -> 'files' ? TG_RELID::text;
   RETURN NULL;
 END
 $$;

@@ -24,7 +24,7 @@ The database's clock is put on the connector's by the least delay that any heart
 
 **Changes that are put back** between two heartbeats were my blind spot, and the same tester got four wrong values from them: a partition that is detached, cleaned and attached, a table or a column under another name, and `SET UNLOGGED`.
 The first two leave a new transaction id in `pg_inherits` and `pg_type`. A column's change now counts under every name that it has had. The last looks like `VACUUM FULL`, so a publication that sends nothing has PostgreSQL refuse it.
-The tester also found a partitioned table's `TRUNCATE`, and a new partition's first row, stale for nothing. A trigger and `furrow.follow` now record those in their own transactions.
+The tester also found a partitioned table's `TRUNCATE`, and a new partition's first row, stale for nothing. A trigger and `furrow.follow` now record those in their own transactions. That excuse then hid a partition's `TRUNCATE` later in the same transaction, which reuses the file, so each partition has a trigger too.
 
 **What it can't see.** A replica identity that is changed and put back leaves only a transaction id that every `GRANT` changes too. It matters only under a constant `DEFAULT` time.
 

@@ -439,7 +439,7 @@ def test_an_unusual_code_is_asked_about_too(client: furrow.Client, code: float, 
     is_coded = random.random(len(SAMPLE)) < 0.3
     rows = SAMPLE.assign(months=np.where(is_coded, code, months))
     if has_nulls:
-        rows.loc[rows.index[0], "debt"] = np.nan
+        rows.loc[rows.index[0], "months"] = np.nan
     model = XGBClassifier(n_estimators=5, n_jobs=1, missing=code).fit(
         rows, is_coded | (months < 10) ^ (code <= 0)
     )

@@ -11,6 +11,7 @@ from furrow._precision import require_opset
 _OPSET_WITH_EQUAL_FLOATS = 11
 _USUAL_CODE = re.compile(r"-1|-?9{2,}(\.9+)?|-9")
 _MOST_SUSPECTS = 5  # A column's commonest values. Each costs a prediction.
+_SPIKE = 5
 
 
 def read_as_null(graph: Any, code: float) -> None:
@@ -55,8 +56,8 @@ def require_no_lost_code(booster: Any, sample: pd.DataFrame) -> None:
         if np.any((own["Split"] > values[-2]) & (own["Split"] <= values[-1]) & own["left"]):
             seen.add(values[-1])
         # Nulls go right, unless training had some in that column.
-        lacks_its_nulls = own["left"].any() and not column.isna().any()
-        suspects.update(dict.fromkeys(_suspects(column, values, lacks_its_nulls), name))
+        had_nulls = bool(own["left"].any())
+        suspects.update(dict.fromkeys(_suspects(column, values, had_nulls), name))
     scores = booster.inplace_predict(rows)
     for code, name in suspects.items():
         if code not in seen and np.any(scores != booster.inplace_predict(rows, missing=float(code))):
@@ -67,7 +68,7 @@ def require_no_lost_code(booster: Any, sample: pd.DataFrame) -> None:
             )
 
 
-def _suspects(column: pd.Series, values: np.ndarray, lacks_its_nulls: bool) -> list[float]:
+def _suspects(column: pd.Series, values: np.ndarray, had_nulls: bool) -> list[float]:
     counts = column.value_counts()
     repeated = counts.index[counts > 1].to_numpy(np.float32)
     ends = [
@@ -75,7 +76,9 @@ def _suspects(column: pd.Series, values: np.ndarray, lacks_its_nulls: bool) -> l
         for end, (low, high) in ((values[0], values[:2]), (values[-1], values[-2:]))
         if (end in repeated or _USUAL_CODE.fullmatch(_spell(end))) and _stands_apart(values, low, high)
     ]
-    return [*ends, *values[values == 0], *(repeated[:_MOST_SUSPECTS] if lacks_its_nulls else ())]
+    # Where the sample has nulls of its own, only a spike among the other values is a sign.
+    common = _MOST_SUSPECTS if not column.isna().any() else int(counts.iloc[0] > _SPIKE * counts.iloc[1])
+    return [*ends, *values[values == 0], *(repeated[:common] if had_nulls else ())]
 
 
 def _spell(value: float) -> str:

@@ -108,7 +108,8 @@ class DebeziumChangesTest {
         ALTER TABLE @ ATTACH PARTITION @_low FOR VALUES FROM (0) TO (2); COMMIT"""),
     UNLOGGED_UNDER_ANOTHER_NAME(
         "BEGIN; ALTER TABLE @ RENAME TO aside; DELETE FROM bank.aside; ALTER TABLE bank.aside RENAME TO unlogged_under_another_name; COMMIT"),
-    UNLOGGED_PARTITIONS_TRUNCATE("TRUNCATE @_low"),
+    UNLOGGED_PARTITIONS_TRUNCATE(
+        "BEGIN; TRUNCATE @; INSERT INTO @ VALUES (1, 1, now() - interval '1 day', 7); TRUNCATE @_low; COMMIT"),
     UNLOGGED_ATTACHMENT(
         """
         BEGIN; CREATE TABLE @_high (LIKE @ INCLUDING ALL); INSERT INTO @_high VALUES (50, 3, now() - interval '1 day', 7);
