@@ -97,6 +97,8 @@ Six nodes of one core took 166,000 events/s, and then 8,000 scores/s over four e
 
 - A reader hears of its topic's end only with each fetch, so its backlog seemed to shrink in between. In simulation, with fetches of 0.8 s, it was still 2.1 s behind after nine seconds, and is now under one.
 - With the loops at their least, the compiler still took 27 to 30% of the leader's core, and the reader 28%. A nice value can't be taken back without privileges, so that is the last resort.
+- **Once it governed, it cut too readily.** On three machines of eight cores, after one lost its power, the others refused 97% of scores for 25 s beside three idle cores. Their readers were behind, but waited for fetches.
+  A node counted as short of CPU if its loops queued an eighth as long as they ran, which they do on a half-idle machine. A reader now counts only if it queues for a fifth of its own time, and applying only if the loops queue longer than they run.
 - [A nice compiler from the start](../experiments/governor/nice-compilers.patch) lost. Cold nodes with full cores were still compiling after 70 s, and answered 3,900 of 4,300 scores a second.
 
 ## Where an answer waits

@@ -1,10 +1,12 @@
 package dev.furrow.server.scheduling;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
- * What one topic's reader has yet to read. It tells the {@link Governor} how much faster it must
- * go.
+ * What one topic's reader has yet to read. If the reader lacks a core, it tells the {@link
+ * Governor} how much faster it must go. One that waits for brokers or shards gains nothing from
+ * refusals.
  *
  * <p>A reader hears of the topic's end only with each fetch, which may bring a second's work. The
  * backlog seems to shrink in between, so a trend is measured from one such news to another.
@@ -16,7 +18,14 @@ public final class Backlog {
   /** An end that has not moved for so long is that of a silent topic. */
   private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** A reader that queues for a core for less of its time would go little faster with its own. */
+  private static final double STARVED = 0.2;
+
+  private static final long UNKNOWN = -1;
+
   private final Governor governor;
+  private final LongSupplier waitedNanos;
+  private long waitedAtBegin = UNKNOWN;
   private long spanBeganAt;
   private long leftAtBegin;
   private long leftLast;
@@ -25,12 +34,21 @@ public final class Backlog {
   private double growth;
 
   public Backlog(Governor governor, long now) {
+    this(governor, () -> CoreTimes.ofThisThread().waited(), now);
+  }
+
+  /**
+   * @param waitedNanos how long the reader has queued for a core, in all
+   */
+  Backlog(Governor governor, LongSupplier waitedNanos, long now) {
+    this.waitedNanos = waitedNanos;
     this.governor = governor;
     spanBeganAt = now;
   }
 
   /**
-   * Call it after each round, with the records that it took and those that the brokers still have.
+   * Call it on the reader's thread after each round, with the records that it took and those that
+   * the brokers still have.
    */
   public void note(long taken, long left, long now) {
     boolean isNews = left == 0 || left + taken > leftLast;
@@ -38,7 +56,10 @@ public final class Backlog {
     read += taken;
     long span = now - spanBeganAt;
     if (span >= (isNews ? SPAN_NANOS : SILENCE_NANOS)) {
-      behindNanos = read == 0 ? 0 : (long) ((double) span * left / read);
+      long waited = left == 0 ? UNKNOWN : waitedNanos.getAsLong();
+      boolean isStarved = waitedAtBegin != UNKNOWN && waited - waitedAtBegin > STARVED * span;
+      waitedAtBegin = waited;
+      behindNanos = read == 0 || !isStarved ? 0 : (long) ((double) span * left / read);
       growth = read == 0 ? 0 : (double) (left - leftAtBegin) / read;
       spanBeganAt = now;
       leftAtBegin = left;

@@ -173,7 +173,9 @@ public final class Governor {
     reviewed.happened(now);
     remembered.happened(now);
     isShortOfCpu = 8 * waitedNanos > ranNanos;
-    Delays late = isShortOfCpu ? delays.get() : new Delays(0, 0);
+    // Beside idle cores, loops still wait a quarter as long as they run, and then no write lacks
+    // one.
+    Delays late = waitedNanos > ranNanos ? delays.get() : new Delays(0, 0);
     if (waitedNanos > 4 * ranNanos && late.newsNanos() > LATE_NANOS) {
       writesStarved.happened(now);
     }

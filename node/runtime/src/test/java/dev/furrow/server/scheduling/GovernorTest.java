@@ -13,6 +13,7 @@ import dev.furrow.server.scheduling.SimulatedCluster.Tally;
 import dev.furrow.store.pacing.Allowance;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -219,6 +220,22 @@ class GovernorTest {
     cluster.run(ofSeconds(9));
 
     assertThat(reader.streamLagMillis()).isLessThan(1_000);
+  }
+
+  /** As after a node's loss, when readers wait for shards and copies for their disks. */
+  @Test
+  void aStreamThatIsBehindBesideIdleCoresCostsTheLoopsNothing() {
+    Governor governor = new SimulatedCluster(0).nodes.getFirst().governor;
+    AtomicLong readerWaited = new AtomicLong();
+    Backlog reader = new Backlog(governor, readerWaited::get, 0);
+    governor.watch(() -> new Governor.Delays(0, 3_000 * MS));
+
+    for (long now = 0; now < 3_000 * MS; now += 100 * MS) {
+      readerWaited.addAndGet(10 * MS);
+      reader.note(10_000, 300_000 + now / MS, now);
+      governor.noteLoop(160 * MS, 60 * MS, now);
+      assertThat(governor.loopShare()).isOne();
+    }
   }
 
   @Test

@@ -109,7 +109,7 @@ final class SimulatedCluster {
             Leftovers.ofDisk(1, new Allowance(), new Allowance()),
             () -> this.compilersAreLowered = true);
     private final Door door = new Door(governor, now);
-    private final Backlog backlog = new Backlog(governor, now);
+    private final Backlog backlog = new Backlog(governor, () -> this.readerWaited, now);
     private final List<Runnable> sockets = new ArrayList<>();
 
     /** The part of the core that its reader needs. */
@@ -124,6 +124,7 @@ final class SimulatedCluster {
     /** Until then other threads have the core. */
     long crowdedUntil;
 
+    private long readerWaited;
     private long unread;
     private long unreadAsHeard;
     private long fetched;
@@ -162,6 +163,7 @@ final class SimulatedCluster {
       }
       long read = Math.min(unread, job == null ? STEP : STEP / 2) / RECORD;
       unread -= read * RECORD;
+      readerWaited += unread >= RECORD ? STEP - read * RECORD : 0;
       unreadAsHeard -= read * RECORD;
       fetched -= read * RECORD;
       if (fetched < STEP) {
