@@ -102,6 +102,19 @@ Not built. An average record has 13.3 KB: 7.7 for its 489 edge and picked rows, 
 A record in memory spares listing it (4 to 6 µs here), and the kernel's 21 to 27 for a read. It does not spare the evaluation: from the page cache that took no less.
 About 23% of scores already have theirs, so roles would gain 12 to 22 µs for callers that route, by this arithmetic. Others would pay more than that for forwarding.
 
+The nearest that we built is [`roles.patch`](../experiments/one-pass/README.md): a node fills in stored rows only for the shards that it leads, and gives 68% of its cache to records. It has no warm copy.
+We ran it once in each way, with 600 borrowers at 1,000 requests/s, on three nodes that shared four cores of a crowded machine. No checked answer was wrong.
+
+| KB read from the disk for a request; misses of 15,000 | As it is | With the patch |
+|---|---|---|
+| The Java client | 12.9; 0 | 7.9; 76 |
+| The same, with a node killed in the first second | 11.3; 0 | 8.4; 809 |
+| Plain callers | 11.0; 0 | 8.7; 0 |
+
+**That is no fair trial.** With the patch the nodes held twice the cache that they may, probably since a slice's small files are copied whole unless their rows have been filled in. That would also be why plain callers gained.
+The misses may be the machine's. Even so, two fifths of the reads are about 6 of [the loops' 131 µs](spare-loop.md#the-remaining-budget). A full shard has 1 GB of stored rows, which a node that takes it over would have to read
+while each of its scores made ten more reads. It stays out of the product.
+
 ## What failed
 
 | Tried | Result |
