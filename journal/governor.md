@@ -126,6 +126,15 @@ Three nodes of one core, plain callers with TLS. The table has the p99 in ms, in
 This kernel ticks every 4 ms, and a thread that does not call it keeps its core until then, whatever its slice. In a C program, a loop at 40% beside six busy threads had a p99 of 6.8 ms with them at nice 10,
 5.5 with a short slice too, 4.1 at nice 19, and 1.6 under `SCHED_IDLE`, as if alone. We did not take `SCHED_IDLE`: leaving it needs privileges, and on a crowded machine such a thread holds its locks for seconds.
 
+**Where that leaves `harrow`.** Three nodes of one core had 500 borrowers and a guessed capacity of 5,000, and their compilers still took 17 to 23% of the CPU. They had all eight cores for most of the warm-up.
+
+| Build | 1.5 times: answered/s; p99 ms | 3 times |
+|---|---|---|
+| With the grace | 5,816; 80 | 8,457; 84 |
+| Without it | 6,930; 40 | 4,734; 200, while builds ran on the same cores and the loops got a third of theirs |
+
+The answers are enough, but **the p99 of 25 ms is missed.** A refusal costs about 60 µs here, so at three times a loop with a third of a core has time for little else.
+
 ## What neighbours cost
 
 | Neighbour | What the trace showed | Cure |
@@ -136,7 +145,11 @@ This kernel ticks every 4 ms, and a thread that does not call it keeps its core 
 | A slow model | The loop stood for 290 ms as the model's process started, and the p99 was 5 to 8 ms afterwards. | None. We suspect the benchmark's limit on the node's memory, which that process shares. |
 | A key that turns busy | The compiler took 75% of a core for 3 s, and the others' p99 was 43 ms, as in the calm before. | None |
 
-**What still stands beside the governor.** `Cores` and the `excess` threads bound how many of a team's reads compute at once, while any number wait for a page. An allowance is paid afterwards, so it can't do that.
+Those are times inside the nodes. The callers saw 46 to 126 ms beside the first three, and 810 beside the slow model, with a driver on two cores that also read the neighbour's answers. That was before `TextCounts`. **The 15 ms are not shown.**
+
+**What still stands beside the governor.** [A patch](../experiments/governor/loaders.patch) has the governor pace loaders in place of `Pace`. In simulation a load takes what scores leave, and keeps its floor.
+It is not in, since `Pace`'s limit of 75% was found on separate machines, and we could not time the two side by side.
+`Cores` and the `excess` threads bound how many of a team's reads compute at once, while any number wait for a page. An allowance is paid afterwards, so it can't do that.
 The disk's races earn one for a hundred waits and two for each win, where forwards earn one in ten. One budget would let a slow disk spend what a dead node's retries need.
 
 ## Background work
