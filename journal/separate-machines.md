@@ -107,3 +107,13 @@ None of 15,687 checked answers was wrong. **We have not found the cause.** Drain
 
 **96 and 300 nodes were not counted.** We allowed 96 only 220 s, which ended both runs during the count. Late in the warm-up their p99 was 11 ms, and 40 to 100 at ten times the load.
 300 started in 160 s, and had not applied the definitions 230 s later.
+
+## The second round's questions
+
+| Question | Why one machine can't say | Machines |
+|---|---|---|
+| Where does the main job's time go at its full rate, and at what rate does it break? | One machine [does not hold 40,000 requests/s](disk-stalls.md), and has no network between nodes. | 3 of 8 cores, three drivers and a broker |
+| Does it hold 15 ms through a large backfill, a lag of 20 minutes and its correction, 15 rollbacks and a power cut? | The same, and a killed process keeps its page cache. | The same, and a second such group for the lag |
+| What rate of `fraud` do 96 cores hold, and through the loss of a machine? | It takes three times the cores that one has. | 12 of 8 cores, drivers and a broker |
+| Does a request on 24 machines cost at most a fifth more than on 3, with an ordinary partitioner? | 24 nodes [lack cores](stream-scale.md) at a useful load. | 24 and 3 of 3 cores, with drivers |
+| Do 300 nodes pass the history checker, and start a topic in 30 s? | [96 were bound by the machine](stream-scale.md#starting-a-topic). | 15 of 8 cores, and one for the checker |

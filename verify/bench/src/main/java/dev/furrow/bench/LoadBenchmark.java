@@ -33,6 +33,7 @@ final class LoadBenchmark {
     this.testbed = testbed;
     this.client = testbed.client();
     this.progress = progress;
+    new Simulation(client).joinIfSimulated();
     this.data = options.dataset(Clock.now() - Times.MINUTE);
     this.view = StoredView.of("bench_load_" + data.historyEnd(), options.values);
     this.rowsPerBorrower = Math.ceilDiv(options.rowsToLoad(), data.borrowers());

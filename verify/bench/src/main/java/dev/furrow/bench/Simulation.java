@@ -81,6 +81,17 @@ final class Simulation {
     }
   }
 
+  /** The same beside other drivers, on a cluster that may as well keep real time. */
+  void joinIfSimulated() {
+    try {
+      join(0, false);
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+    }
+  }
+
   void stepTo(long time) {
     Clock.runBehindBy(Math.max(0, Times.wallClock() - time));
     setClocks();

@@ -300,10 +300,10 @@ final class Testbed implements AutoCloseable {
           options.proxies.isEmpty()
               ? client().topology().nodes().stream().map(Topology.Member::url).toList()
               : options.proxies;
+      // The faults of a given cluster are made by someone else, at any time.
+      boolean losesNodes = options.url != null || options.trouble.takesNodesAway();
       ReadyNodes ready =
-          options.trouble.takesNodesAway() && options.proxies.isEmpty()
-              ? new ReadyNodes(client(), nodes)
-              : null;
+          losesNodes && options.proxies.isEmpty() ? new ReadyNodes(client(), nodes) : null;
       return new PlainCallers(
           reach, teams, nodes, ready, Math.ceilDiv(options.connections(), options.drivers));
     }
