@@ -1,5 +1,7 @@
 package dev.furrow.bench.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.furrow.bench.workload.Event;
 import dev.furrow.bench.workload.Feature;
 import dev.furrow.bench.workload.Model;
@@ -74,6 +76,12 @@ final class Expectation {
           expected(i, served) instanceof Number value ? (float) value.doubleValue() : Float.NaN;
     }
     return row;
+  }
+
+  /** A cheap first look, since the other values may have to sort a busy merchant's events. */
+  boolean hasCountsAndSumsOf(Score answer) {
+    JsonNode features = requireNonNull(answer.features());
+    return tallies.stream().allMatch(tally -> tally.isRightIfCountOrSum(features));
   }
 
   /** Every way in which an answer with features differs from this; empty if it is right. */

@@ -131,12 +131,11 @@ public final class FraudOracle {
                     event.time() >= watermark
                         && event.time() <= Math.min(asOf, answer.receivedAt()))
             .iterator();
-    List<String> faults = expected.differences(served);
-    while (!faults.isEmpty() && inFlight.hasNext()) {
+    while (inFlight.hasNext()
+        && !(expected.hasCountsAndSumsOf(served) && expected.differences(served).isEmpty())) {
       expected.add(inFlight.next());
-      faults = expected.differences(served);
     }
-    return faults;
+    return expected.differences(served);
   }
 
   private Expectation before(long time, Swipe swipe, Party party, long instant) {

@@ -100,6 +100,11 @@ final class Tally {
     };
   }
 
+  boolean isRightIfCountOrSum(JsonNode features) {
+    return (feature.kind() != Kind.COUNT && feature.kind() != Kind.SUM)
+        || Values.match(value(), features.path(feature.ref()), 1);
+  }
+
   /** What was served if it is an estimate that is near enough, and otherwise the exact value. */
   @Nullable Number allowing(JsonNode served) {
     Number exact = value();
