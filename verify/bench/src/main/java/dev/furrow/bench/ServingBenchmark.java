@@ -159,7 +159,7 @@ final class ServingBenchmark {
         new Tasks()
             .add(() -> traffic.run(firstRequest))
             .add(() -> threads.watch(measured))
-            .add(() -> narrate(traffic, firstRequest))
+            .add(() -> narrate(traffic, feed, firstRequest))
             .add(
                 () -> {
                   Clock.sleepUntil(measured.from());
@@ -222,11 +222,11 @@ final class ServingBenchmark {
     }
   }
 
-  private void narrate(Traffic traffic, long start) {
+  private void narrate(Traffic traffic, EventFeed feed, long start) {
     long every = Times.of(options.progressEvery);
     for (long time = start + every; time <= measured.to(); time += every) {
       Clock.sleepUntil(time);
-      progress.say(traffic.describeRecent(time > measured.from()));
+      progress.say(traffic.describeRecent(time > measured.from()) + feed.describeRecent());
     }
   }
 
@@ -303,6 +303,7 @@ final class ServingBenchmark {
             .put("disk_reads_per_request", usage.diskReads() / answeredByCluster)
             .put("broker_cpu_s", usage.broker())
             .put("driver_cpu_s", usage.driver())
+            .put("events_late_max_ms", feed.longestDelayMillis())
             .put("driver_late_p99_ms", traffic.sendDelays.millisAt(99));
     double upkeep = usage.upkeep() / answeredByCluster;
     if (audit != null) {

@@ -78,10 +78,25 @@ final class Topic implements AutoCloseable {
     return watermark.isString() && Times.parse(watermark.asString()) >= time;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
   void send(int partition, long borrowerId, byte[] event) {
+    send(partition, borrowerId, event, keepFailure);
+  }
+
+  void sendAndThen(int partition, long borrowerId, byte[] event, Runnable onceStored) {
+    send(
+        partition,
+        borrowerId,
+        event,
+        (record, error) -> {
+          keepFailure.onCompletion(record, error);
+          onceStored.run();
+        });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void send(int partition, long borrowerId, byte[] event, Callback done) {
     byte[] key = Long.toString(borrowerId).getBytes(US_ASCII);
-    producer.send(new ProducerRecord<>(name, partition, key, event), keepFailure);
+    producer.send(new ProducerRecord<>(name, partition, key, event), done);
   }
 
   /** Says on every partition that nothing has happened up to now. */

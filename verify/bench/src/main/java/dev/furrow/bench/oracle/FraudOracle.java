@@ -6,7 +6,6 @@ import dev.furrow.bench.workload.Event;
 import dev.furrow.bench.workload.Feature;
 import dev.furrow.bench.workload.Forest;
 import dev.furrow.bench.workload.FraudModel;
-import dev.furrow.bench.workload.LiveStream;
 import dev.furrow.bench.workload.Model;
 import dev.furrow.bench.workload.Party;
 import dev.furrow.bench.workload.Payment;
@@ -65,10 +64,9 @@ public final class FraudOracle {
     }
     Payment.during(data, new TimeRange(data.requireHarrow().start(data), data.historyEnd()))
         .forEach(this::note);
-    runs.stream()
-        .map(Run::stream)
-        .sorted(Comparator.comparingLong(LiveStream::start))
-        .forEach(stream -> Payment.beside(data, stream).forEach(this::note));
+    runs.forEach(run -> Payment.beside(data, run.stream()).forEach(this::note));
+    // A card's payments are at many merchants, and so come from all of a run's drivers.
+    payments.values().forEach(own -> own.sort(Comparator.comparingLong(Event::time)));
     forest =
         new Forest(
             FraudModel.TREES,
@@ -138,7 +136,7 @@ public final class FraudOracle {
     return expected.differences(served);
   }
 
-  private Expectation before(long time, Swipe swipe, Party party, long instant) {
+  Expectation before(long time, Swipe swipe, Party party, long instant) {
     Expectation expected = new Expectation(FraudModel.of(party), forests, instant, _ -> null);
     paymentsOf(swipe, party).takeWhile(event -> event.time() < time).forEach(expected::add);
     return expected;

@@ -1,0 +1,46 @@
+package dev.furrow.bench.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.bench.workload.Dataset;
+import dev.furrow.bench.workload.Harrow;
+import dev.furrow.bench.workload.LiveStream;
+import dev.furrow.bench.workload.Party;
+import dev.furrow.bench.workload.Run;
+import dev.furrow.bench.workload.Shape;
+import dev.furrow.bench.workload.Swipe;
+import dev.furrow.core.Times;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FraudOracleTest {
+  private static final long START = Times.parse("2027-01-05T11:50:00Z");
+  private static final Dataset DATA =
+      new Dataset(Shape.FRAUD, 1, 100, 0, 4, START, new Harrow(2, false, 0));
+  private static final List<Swipe> SWIPES =
+      IntStream.range(0, 100)
+          .mapToObj(borrower -> new Swipe(borrower * Swipe.CARDS_PER_BORROWER, 0, borrower))
+          .toList();
+
+  /** After a run of two hours, in which a device pays about four times. */
+  private static FraudOracle after(int drivers) {
+    List<Run> runs =
+        IntStream.range(0, drivers)
+            .mapToObj(driver -> new LiveStream(START, 1, 7_200, driver, drivers))
+            .map(stream -> new Run(stream, List.of(), true))
+            .toList();
+    return new FraudOracle(DATA, runs, SWIPES);
+  }
+
+  @Test
+  void expectsTheSameHoweverManyDriversSentThePayments() {
+    FraudOracle ofOne = after(1);
+    FraudOracle ofFour = after(4);
+    long halfway = START + Times.HOUR;
+    for (Swipe swipe : SWIPES) {
+      assertThat(ofFour.before(halfway, swipe, Party.DEVICE, halfway).row())
+          .isEqualTo(ofOne.before(halfway, swipe, Party.DEVICE, halfway).row());
+    }
+  }
+}
