@@ -17,13 +17,13 @@ final class GainedPartitions {
   private static final long GATHER_NANOS = Duration.ofMillis(200).toNanos();
 
   private final Cursor.Context context;
-  private final long nearRecords;
+  private final Nearness near;
   private final Map<ShardFeed, CompletableFuture<ShardFeed>> opening = new HashMap<>();
   private long gathersUntil;
 
-  GainedPartitions(Cursor.Context context, long nearRecords) {
+  GainedPartitions(Cursor.Context context, Nearness near) {
     this.context = context;
-    this.nearRecords = nearRecords;
+    this.near = near;
   }
 
   /** Whether some feed is still without them. */
@@ -63,7 +63,7 @@ final class GainedPartitions {
 
   private void adopt(
       Cursor cursor, ShardFeed feed, CompletableFuture<ShardFeed> further, long now) {
-    if (further.isCompletedExceptionally() || cursor.distanceTo(further.join()) >= nearRecords) {
+    if (further.isCompletedExceptionally() || cursor.distanceTo(further.join()) >= near.records()) {
       feed.abandon();
     } else {
       cursor.extend(feed, further.join(), now);

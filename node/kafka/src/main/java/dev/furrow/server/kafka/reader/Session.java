@@ -58,9 +58,6 @@ final class Session implements AutoCloseable {
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
-  /** Reading this many records again takes about a tenth of a second. */
-  private static final long NEAR = 50_000;
-
   /** Shards that take longer are short of time, and get fewer and larger writes. */
   private static final long SLOW_WRITE_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -75,6 +72,7 @@ final class Session implements AutoCloseable {
   private final Cursor.Context context;
   private final Clients clients;
   private final FetchRounds rounds = new FetchRounds();
+  private final Nearness near = new Nearness(THREADS.getCurrentThreadCpuTime());
   private final List<Cursor> cursors = new ArrayList<>();
   private final Queue<ShardFeed> opened = new ConcurrentLinkedQueue<>();
   private volatile boolean closed;
@@ -114,7 +112,7 @@ final class Session implements AutoCloseable {
     this.clients = clients;
 
     this.recipients = recipients;
-    gained = new GainedPartitions(context, NEAR);
+    gained = new GainedPartitions(context, near);
     map = timeline.shardMap();
     fed = recipients.shards(context.topic(), map);
     boolean tellsOfStraysOnly = context.assignment().level().isAtLeast(Level.V0_6);
@@ -173,6 +171,7 @@ final class Session implements AutoCloseable {
     context.status().undeclared(context.decoder().undeclared());
     long now = System.nanoTime();
     backlog.note(taken, cursors.isEmpty() ? 0 : cursors.getFirst().backlog(), now);
+    near.note(taken, THREADS.getCurrentThreadCpuTime());
     stirredAt = taken > 0 || !isSteady() || !opened.isEmpty() ? now : stirredAt;
     cursors.forEach(cursor -> cursor.fetches().expectSilence(isAsleep()));
     hurries =
@@ -305,7 +304,9 @@ final class Session implements AutoCloseable {
       }
       long now = System.nanoTime();
       hasMore = records.count() == Clients.POLL_RECORDS;
-      boolean isLikely = takenBefore >= STEADY_RECORDS && fetches.awaitsLively();
+      // While another cursor is behind, the thread has no time to wait for this one's next records.
+      boolean mayWait = !hurries || cursors.size() == 1 || cursor.backlog() > 0;
+      boolean isLikely = mayWait && takenBefore >= STEADY_RECORDS && fetches.awaitsLively();
       waitEnds = start + (isLikely ? LIKELY_WAIT_NANOS : UNLIKELY_WAIT_NANOS);
       if (now - start > (hasMore ? StreamBeat.PERIOD_NANOS : LIKELY_WAIT_NANOS)) {
         return true;
@@ -338,7 +339,7 @@ final class Session implements AutoCloseable {
 
   /** Whether even the foremost cursor has much left to read. */
   private boolean isBehind() {
-    return cursors.stream().mapToLong(Cursor::backlog).min().orElse(0) > NEAR;
+    return cursors.stream().mapToLong(Cursor::backlog).min().orElse(0) > Nearness.LEAST_RECORDS;
   }
 
   /**
@@ -394,15 +395,16 @@ final class Session implements AutoCloseable {
         throw FurrowException.unavailable("no shard can store the topic's bad records");
       }
       // Offsets must not pass bad records that are still on their way to the quarantine.
-      Cursor near =
+      Cursor ahead =
           cursors.subList(0, i).stream()
-              .filter(other -> !cursor.awaitsQuarantine() && other.distanceTo(cursor) < NEAR)
+              .filter(
+                  other -> !cursor.awaitsQuarantine() && other.distanceTo(cursor) < near.records())
               .findFirst()
               .orElse(null);
-      if (near != null) {
-        cursor.feeds().forEach(feed -> near.add(feed, now));
+      if (ahead != null) {
+        cursor.feeds().forEach(feed -> ahead.add(feed, now));
       }
-      if (near != null || cursor.feeds().isEmpty()) {
+      if (ahead != null || cursor.feeds().isEmpty()) {
         cursors.remove(i).close();
       }
     }
@@ -443,7 +445,8 @@ final class Session implements AutoCloseable {
         cursors.stream()
             .min(Comparator.comparingLong(cursor -> cursor.distanceTo(feed)))
             .orElse(null);
-    if (nearest != null && (nearest.distanceTo(feed) < NEAR || cursors.size() == MOST_CURSORS)) {
+    if (nearest != null
+        && (nearest.distanceTo(feed) < near.records() || cursors.size() == MOST_CURSORS)) {
       return nearest;
     }
     PinnedConsumer consumer = clients.consumer(context.topic());
