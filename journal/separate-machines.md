@@ -117,3 +117,87 @@ None of 15,687 checked answers was wrong. **We have not found the cause.** Drain
 | What rate of `fraud` do 96 cores hold, and through the loss of a machine? | It takes three times the cores that one has. | 12 of 8 cores, drivers and a broker |
 | Does a request on 24 machines cost at most a fifth more than on 3, with an ordinary partitioner? | 24 nodes [lack cores](stream-scale.md) at a useful load. | 24 and 3 of 3 cores, with drivers |
 | Do 300 nodes pass the history checker, and start a topic in 30 s? | [96 were bound by the machine](stream-scale.md#starting-a-topic). | 15 of 8 cores, and one for the checker |
+
+The machines were as above, but **the hosts were more crowded:** they often withheld half of a machine, from drivers and brokers too, and a replacement was no better. Hardly a span of 5 s was free of it.
+So these runs say much about costs and collapses, and little about 15 ms. The first build was `482d666e`. The second was `0730fcd9` with [the reader's cure](stream-readers.md#a-second-cursor-that-never-caught-up). Every set-up was quick, and CPU is the nodes' as measured.
+
+## The main job again
+
+| Run | Drivers, connections | µs a request | p99 ms, by driver | Missed | What the hosts withheld |
+|---|---|---|---|---|---|
+| 1 | 3, 500 | 248 | 1,000 and more | 18% | 3.9 and 2.8 of two drivers' 8 cores |
+| 2 | The same, two of them replaced | 236 | 1,000 and more | Many; we ended a driver too soon, so it is void | 3.3 of one's |
+| 3 | 4, 500 | 238 | 149 to 1,025 | 2.5% | About 1 of each's 6 or 8 |
+| [4](where-the-time-goes.md) | 4, 2,000 | 245 | 32 to 66 | None | Up to 2.4 |
+
+Run 3 showed a fault of the benchmark. Four drivers with 500 connections in all have two for each team, so requests queue in the driver as soon as one is slow. Run 4 is easier for that reason, and is no gain of Furrow's.
+Its 15 rollbacks took at most 0.91 s. Three more starts were void, because a driver took over 30 s to touch its heap.
+
+### Pinning the loops
+
+Event loops stood ready without a core for half as long as they ran, while other cores were idle. Our guess is that the kernel takes a halted virtual core for a busy one, and wakes a loop beside the tunnel's process.
+We pinned each loop to a core with `taskset`, by turns of 20 s.
+
+| In order | Pinned | Free | Pinned | Free | Pinned | Pinned |
+|---|---|---|---|---|---|---|
+| Mean ms in the node | 1.3 | 2.1 | 1.3 | 3.9 | 1.4 | 2.7 |
+| Cores withheld from a node | 0.3 | 0.4 | 0.3 | 1.2 | 0.5 | 1.0 |
+
+That is about 30% less where the hosts were alike. But on `fraud`'s twelve machines, the same turns gave 12.8, 16.1, 13.2 and 13.8 ms, and [on one machine](serving-loop.md) it had gained nothing. It is not built: a pinned loop can't leave a core that its host withholds.
+
+## A power cut
+
+One of the three machines lost its unsynced writes under the full load, and was started 30 to 55 s later. Its shards had new primaries within about a second. No checked answer was wrong.
+
+| Build | Missed, of the measured time | What happened |
+|---|---|---|
+| First | 58 to 72% | The stream stayed over 5 s behind. One driver had started 15 s late. |
+| First | 82% | The same, with events at most 2 s late at the broker. It fell to 40 s behind while the node returned. |
+| Second | 86% | Void: a starved driver was 10 s late, and scores were stale before the cut. The readers caught up at 400,000 events/s. |
+| Second | 47% | No score was stale after the cut. But for 25 s, nearly all were refused for overload. |
+
+- **The first cause was [the reader](stream-readers.md#a-second-cursor-that-never-caught-up),** and is cured.
+- **The second is the governor.** It sheds scores while a stream is behind, though three cores of each survivor were idle, and its one reading thread gained nothing. Once the lag was gone, the two served all 40,000 a second, without a miss, at a p99 of 28 to 66 ms.
+- In all four runs, the returning node copied all twelve stores whole, since no log reached back. In the last, that brought another 20 s of refusals.
+
+## A lag of 20 minutes
+
+The run had 40,000 requests/s for 35 minutes, but only 40,000 events/s and no backfill, for lack of disk. Only the strict models refused as stale. The correction of 46.9 M rows was published 190 s after the stream had caught up, and none of 41,994 checked answers was wrong.
+
+One driver missed 1.1%. The other had only 4 cores, which was our mistake, and missed 14%. Nearly all were answers that came too late. The nodes took over 15 ms for 0.4% of their scores, and for at most 2.6% on the most starved.
+In the 15 spans in which no node nor that driver lost half a core, its p99 was 8.5 ms at the median; in the other 405, it was 56.
+Catching up at 120,000 events/s took 3.8 more cores, or 32 µs an event, where a live one takes about 11.
+
+## `fraud` on twelve machines
+
+They had 12,000 borrowers, `--ranged`, and six drivers with a Java client for each of 60 teams. Every run had a machine that lost 4 of its 8 cores.
+
+| Requests/s asked | Cores that the nodes used | p50 ms | Missed | |
+|---|---|---|---|---|
+| 25,000 | 22 to 26 | 10 to 14 | 1.0% | The best span's p99 was 24 ms. |
+| 40,000 | 29 to 37 | 29 to 69 | 34% | Stale whenever a driver or the broker was starved. A machine lost power during such a spell, and 10 s later nothing missed. |
+| 50,000 | 35 | Over 25 | 36% | Stale while the broker lost 4 cores |
+| 20,000, beside two loads of 1 B rows | 29 | 20 to 50 | 25% | Both were staged and published in 327 s, and 4,000 sampled rows were right. A driver that also loaded sent its events up to 26 s late. |
+
+**No rate held 15 ms, and 100,000 was not tried,** since it would take about 75 of the 96 cores before the tunnels. Two more starts were void, by a late driver and by our script.
+
+- **One slow machine sets every node's latency.** At 25,000, its scores took 77 ms on average and the others' 24 to 37, and it was called slow for only 5 s. Most requests need several machines.
+- **The Java clients made it worse.** The nodes answered 22 to 44% more scores than were asked, by hedges.
+- The check called 5 of 7,604 answers wrong at 40,000, each with one more payment of a device than expected. The oracle had listed a device's payments driver by driver, and stopped at the first that was too new.
+  A test now shows that fault, and the next run had none in 4,020. That cluster's data was gone, so we could not judge those five again.
+- The first check did not end in three minutes, since it sorted a merchant's payments once for each that was in flight. It now compares counts first.
+
+## 3 against 24 machines again
+
+Each had 3 cores, 1,000 borrowers and 2,000 requests/s, with an ordinary partitioner and the second build. Two clusters of three ran at the same times. There was one team, with the Java client.
+
+| µs a request | 3 machines | 3 others | 24 | Missed on 24 |
+|---|---|---|---|---|
+| After 100 s of traffic | 358 | 516 | 588 | 4.2% |
+| The next run, on warm nodes | 344 | 452 | 447 | 0.15% |
+
+Warm, 24 cost 12% more than the mean of the small clusters, and 30% more than the one whose hosts were quiet. The 24 lost 0.4 cores each, and those two 0.2 and 0.9.
+Against that one, a node's loops took 0.41 cores for 0.31, applying 0.10 for 0.06, and peers 0.08 for 0.03. It had three times the data messages, and twice the log records. Part of the rest is the drivers' scrapes of `/metrics`.
+
+**With 60 teams, the first build never became fresh on 24.** Its 360 clients sent 30,000 calls to `/ready` a second, beside 48,000 scores, and that starved the drivers and the nodes.
+One node also ran out of heap at its start: the benchmark's limiter had lowered its cgroup's limit for a moment, and it sized itself by that.

@@ -66,6 +66,25 @@ saving should grow with the cluster and with the number of small topics; neither
 
 The cost is still readers times nodes. It falls only where a node's share of a topic is under about 100,000 events/s.
 
+## A second cursor that never caught up
+
+When one of three machines [lost power](separate-machines.md#a-power-cut) at 300,000 events a second, the stream stayed over 5 s behind for as long as we watched, on machines that were half idle.
+The broker sent twice what it received, and a reader's thread took twice its usual CPU for half as many more events.
+
+A failover leaves shards a second or two apart. A shard that was over 50,000 records behind got a cursor of its own, and that is a third of a second there. Both cursors parse every record, on one thread, and the one ahead also spent up to 30 ms a round waiting for
+its next records. So the one behind only kept pace.
+
+| Option | Verdict |
+|---|---|
+| A thread for each cursor | Not built. Cursors share a decoder and their feeds' merging, and it would still parse everything twice. |
+| Skip a record by its key | Not built. Most topics' keys are not known to be the entity. |
+| Raise the 50,000 | Turned down. A slow reader would then hold its healthy shards up for many seconds. |
+| **Step back by what the reader reads in 1.5 s of its own CPU time** | Chosen. It follows the machine and the records' size. |
+| **The cursor ahead does not wait while another is behind** | Chosen, for shards that return after longer. It was not measured by itself. |
+
+With both, the broker sent 1.1 and 1.2 times what it received in two runs. In the one whose drivers kept time after the cut, the lag that was sampled reached 3.9 s, and was 0.2 s again within 45 s.
+A shard that returns after minutes still needs a reader that can parse its share of the topic more than twice over.
+
 ## The cost of an event
 
 | Change | Evidence |
