@@ -18,6 +18,15 @@ Only the newest row of each key in a piece is turned into a key, so nine loans c
 A live fold keeps a copy of each key's newest row. One copy each would take a kilobyte, and a miss of the cache for each loan on every read. So the copies are packed in blocks with masks, and the sparse blocks are packed again sixteen at a time.
 A read still folds all the loans, at the speed of a scan. Keeping the second fold live too would end that, but it would have to know every feature's filter before the read has finished.
 
+### A dealer on a real node
+
+A dealer with 50,000 loans passed its test in the evaluator, and was refused on a cluster: all of 400 scores got 409. Its live fold was built a piece with each score, and meanwhile the usual way was heavy work. That ran out of its 750 ms, and such a key is then refused for a minute.
+A dealer with few events would never have become busy at all.
+
+A fold now stops at 1,025 groups, which no checkpoint holds, and the same read builds the whole live fold. The first score takes 0.6 to 0.9 s, and later ones 2.4 ms.
+
+**A wrong guess:** we took the live fold's 30 MB for a bound on its groups. Its copies are packed, so 250,000 loans fitted, and got scores whose replay was refused. The live fold now passes the same count.
+
 ## Months
 
 `Window` gained a kind, and all the rest follows from its `start` and `end`.
@@ -28,7 +37,15 @@ A read still folds all the loans, at the speed of a scan. Keeping the second fol
 - `ago` became a list of steps. A month before a month before 31 March is 28 January, and two months before it is 31 January, so nested spans can't be added.
 - Stored features had no zone, since their days are UTC's. Near a month's end the two calendars differ by up to three days, so they got one, and the upgrade gives it to older ones.
 
-**Left:** a window of whole months reads checkpoints, not the summary, since a fold's windows differ only in where they start.
+### In summaries
+
+Whole months first read checkpoints, since a fold's windows differ only in where they start. A model with one such feature then took 11 reads of the device, where it now takes one.
+
+| Option | Verdict |
+|---|---|
+| An end for each of a fold's windows | Not built. Every score would pay for it in the innermost loop. |
+| A supplement that ends with the month | Not built. It is a second record, and so a second read. |
+| **A second fold for the record's pages** | Chosen. `PastMonths` folds the same slices, cut at the month's end. A read cuts the newer rows there too. |
 
 ## `slope`
 

@@ -101,3 +101,40 @@ Twice DuckDB is 5 in all, so free look-ups would not reach it. In random order, 
 A merge join over whole runs would need the rules of visibility a second time, and was not built.
 
 Of the command's 13 sampled CPU-seconds, the compilers had 35%, DuckDB's writing 26% and receiving 16%.
+
+## Sweeps
+
+Each label folded its window anew. A checkpoint holds no large set of values, so a busy merchant's `count_distinct` took time in proportion to labels times events: 2 CPU-seconds on the nodes for 20,000 labels, and 66 for ten times as many labels and events.
+
+| Option | Verdict |
+|---|---|
+| A sliding count of its own for training | Not built. It is a second implementation of each aggregate. |
+| Compare each label's slices with the last one's | Not built. It lists all the window's blocks for each label, and blocks in memory have no lasting identity. |
+| **Move a live fold through the labels** | Chosen. The nodes take 12-14 s, of which a profile gave the rows 2 and the compilers 4. |
+
+A live fold knew only streamed changes of the present. In the past, an imported row comes at its own `available_at`, and an older import may stand in until then.
+But while no load is published or reverted, what is visible can change only at the event time of a version that arrives. `ChangedTimes` lists those times. The fold loses all that the ordinary finder saw there before, and gains all that it sees now. So no rule of visibility is written twice.
+
+Whether to sweep is timed, since a checkpoint makes some folds cheap and others not. A sweep begins once it would have saved what building it costs, and both ways give the same bits.
+Lookups of other entities are now sorted by key and time too, so a merchant is swept for cards' labels.
+
+The command's own 6 s, mostly starting and compiling, keep the whole at twice DuckDB.
+
+## One draft feature
+
+| 2 M labels | Client | Nodes |
+|---|---|---|
+| Before, from the command line | 11-18 | 29-40 |
+| After | 10 | 16 |
+| Before, from Python | 35 | 34 |
+| Python sends Arrow, with the changes below | 0.7 | 16-18 |
+| Python also brings each key's labels together | 1.2 | 12-14 |
+| DuckDB | 5.6 | |
+
+- A quarter of the nodes' time went into `_unknown_entity`. A window that starts inside a block never counted as having met a row, and the search that followed listed all tables first.
+- An import with one delay is now cut by a search of its times. Each row's availability had been worked out, at 9%.
+- Each shard laid the draft over the catalog for itself, and a plan keeps its findings for one catalog only, at 4%.
+
+Regrouping lost in the command, which must spill. Python has the whole result in memory anyway. For 200 stored values it takes 12 + 31, where the command takes 24 + 52, and DuckDB 45 with writing its file.
+
+**Twice DuckDB is missed.** A label costs 6 µs on the nodes, spread over finding blocks, folding and judging coverage, and DuckDB's whole join 2.8.

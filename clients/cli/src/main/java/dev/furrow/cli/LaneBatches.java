@@ -17,9 +17,15 @@ final class LaneBatches {
   /**
    * @param receiver gets a batch and its lane
    */
-  LaneBatches(TableSchema schema, ObjIntConsumer<RowBatch> receiver) {
+  LaneBatches(TableSchema schema, boolean willBeFull, ObjIntConsumer<RowBatch> receiver) {
     Arrays.setAll(
-        lanes, lane -> new RowBatcher(schema, BATCH_BYTES, batch -> receiver.accept(batch, lane)));
+        lanes,
+        lane ->
+            new RowBatcher(
+                schema,
+                willBeFull ? BATCH_BYTES * 3 / 4 : 0,
+                BATCH_BYTES,
+                batch -> receiver.accept(batch, lane)));
   }
 
   void add(Row row) {

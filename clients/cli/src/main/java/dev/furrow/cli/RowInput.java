@@ -120,7 +120,7 @@ final class RowInput {
    * @param receiver gets each lane's batches in order, on this thread
    */
   private long read(String activity, ObjIntConsumer<RowBatch> receiver) {
-    LaneBatches lanes = new LaneBatches(reader.schema(), receiver);
+    LaneBatches lanes = new LaneBatches(reader.schema(), /* willBeFull= */ false, receiver);
     long count = 0;
     long bytesBefore = 0;
     try (Progress bar =
@@ -179,7 +179,10 @@ final class RowInput {
     List<Batch> batches = new ArrayList<>();
     RowReader own = readers.get();
     LaneBatches lanes =
-        new LaneBatches(own.schema(), (batch, lane) -> batches.add(new Batch(batch, lane)));
+        new LaneBatches(
+            own.schema(),
+            /* willBeFull= */ true,
+            (batch, lane) -> batches.add(new Batch(batch, lane)));
     try (RowFile rows = part.apply(own)) {
       for (Row row; (row = rows.next()) != null; ) {
         try {

@@ -13,10 +13,19 @@ public final class RowBatcher {
   private RowBatch.Builder batch;
 
   public RowBatcher(TableSchema schema, long maxBytes, Consumer<RowBatch> receiver) {
+    this(schema, 0, maxBytes, receiver);
+  }
+
+  /**
+   * @param expectedBytes about the size of the first batch
+   */
+  public RowBatcher(
+      TableSchema schema, long expectedBytes, long maxBytes, Consumer<RowBatch> receiver) {
     this.schema = schema;
     this.maxBytes = maxBytes;
     this.receiver = receiver;
-    batch = RowBatch.builder(schema);
+    long rowBytes = (long) Long.BYTES * (schema.fields().size() + RowBatch.KEY_COLUMNS);
+    batch = new RowBatch.Builder(schema.types(), (int) (expectedBytes / rowBytes));
   }
 
   public void add(Row row) {

@@ -220,7 +220,9 @@ class ExportTest {
     Path rows = export("secret", "--as-of", Times.format(accepted));
     assertThat(sql("SELECT client FROM '%s/*.parquet'".formatted(rows))).containsExactly("702");
     assertThat(
-            sql("SELECT entity || ' ' || score FROM '%s/*.parquet'".formatted(export("decisions"))))
+            sql(
+                "SELECT entity || ' ' || score FROM '%s/*.parquet' WHERE outcome = 'answered' AND NOT batch_or_replay AND NOT unknown_entity"
+                    .formatted(export("decisions"))))
         .containsExactly("702 702.0");
     assertThat(
             client

@@ -51,6 +51,7 @@ import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -327,16 +328,27 @@ public final class ExportRoutes implements RouteGroup {
         stored.put(decision.id(), new Lifetime(row, one.from(), one.until()));
       }
     }
-    int reasons = Decision.TABLE.indexOf("reasons");
     for (Decision shown : decisions.disclose(recipient, found)) {
       Lifetime one = requireNonNull(stored.get(shown.id()));
       page.add(shown.id().toString());
       page.add(shown.entity().text());
       page.add(shown.asOf());
       for (int field = 0; field < Decision.TABLE.fields().size(); field++) {
-        page.add(field == reasons && shown.reasons() == null ? null : one.row().value(field));
+        page.add(cellOf(shown, Decision.TABLE.fields().get(field).name(), one.row().value(field)));
       }
       page.add(one.from());
     }
+  }
+
+  /** As a search shows it, where that differs from what is stored. */
+  private static @Nullable Object cellOf(Decision shown, String column, @Nullable Object stored) {
+    return switch (column) {
+      case "outcome", "lag_cause" ->
+          stored instanceof String name ? name.toLowerCase(Locale.ROOT) : null;
+      case "batch_or_replay" -> shown.live() ? 0L : 1L;
+      case "unknown_entity" -> shown.unknownEntity() ? 1L : 0L;
+      case "reasons" -> shown.reasons() == null ? null : stored;
+      default -> stored;
+    };
   }
 }
