@@ -134,6 +134,10 @@ These are of `harrow` with 300 borrowers on three nodes of two cores, through th
 The host starved three more runs on the machine of its own, and they are left out. One cut missed 0.048%, and nothing else was missed. The faults of a run hit one node in turn, so after the first it may have had no primaries.
 **A kill and 6% of the CPU hold 15 ms, a freeze did in two runs of three, and a cut does not.**
 
+In both crowded runs the cut itself cost nothing, and the stalls came with the return. One had the victim leading four shards. It stalled for 0.4 s as the link came back, and again 2 s later as the verdict ended.
+In the first stall the 60 Java clients' threads took three times their usual CPU, probably for new TLS connections, while the node replayed its backlog and all three compiled. Those processes shared cores, so this need not be the cause on a machine of its own.
+Two cures are untried: keeping the verdict until the node's copies have caught up, and clients that reconnect at random moments within a second or two.
+
 
 ## What is left
 

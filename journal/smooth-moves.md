@@ -61,6 +61,7 @@ So **a split holds its aim** on cores of its own, and the earlier figures were t
 - Run `--scenario drain` on cores of its own.
 - In the crowded split, the compilers took over a third of the nodes' CPU, and flushes and merges a twelfth. The nodes were not warm yet, so try `--warm` first.
   After that, look at the children's empty caches, and at the three stores that apply each write until the parent closes.
-- `--scenario shared-disk` was not run, and nothing was done for it but pacing the nodes' own writes. All three copies wait for the same device there, so racing another can't help.
+- **A shared disk misses its aim.** In one crowded run at 1,000 requests/s, each synced burst of 512 MiB stalled most requests for 0.6 s. The worst 10 s had a p99 of 169 ms, against about 10 before, and nothing was missed.
+  Every request of that small slice needed the disk, whose scheduler was `mq-deadline`. Nothing was tried but pacing the nodes' own writes. All three copies wait for the same device there, so racing another can't help.
   Only summaries in memory can, or a disk that puts reads first.
 - A paced copy is slower. While scores are late it may have to share 8 MB/s for each core with flushes and merges, and so may the repair of a lost copy.
