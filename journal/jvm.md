@@ -101,8 +101,9 @@ But no code of live folds was compiled then, and `harrow` has no merchant.
 
 It was the save that a late row asks for after a minute. All shards get such rows in their first second, so all saved at once, and would have every minute. For two seconds the flushing threads took half a core and the
 compiler two thirds of one, and the loops queued. Each shard now has a turn of its own in the minute (`Rounds.saveOf`).
+In a run of three nodes, one of the twelve shards then wrote a spill every 5 s. What that does to the slowest requests was not timed by itself.
 
-That also brings a node's first save forward to about 12 s. **So the benchmark's figure for the compilers falls by work that is done sooner, and not by less work.**
+That also brings a node's first save forward to between 10 and 15 s. **So the benchmark's figure for the compilers falls by work that is done sooner, and not by less work.**
 
 ## Cold starts
 
