@@ -201,3 +201,36 @@ Against that one, a node's loops took 0.41 cores for 0.31, applying 0.10 for 0.0
 
 **With 60 teams, the first build never became fresh on 24.** Its 360 clients sent 30,000 calls to `/ready` a second, beside 48,000 scores, and that starved the drivers and the nodes.
 One node also ran out of heap at its start: the benchmark's limiter had lowered its cgroup's limit for a moment, and it sized itself by that.
+
+## A backfill, and the highest rate
+
+Both ran on the three machines of 8 cores, with the second build and 300,000 events/s.
+
+**A load of 400 M rows of one value** took 221 s beside 40,000 requests/s, of which 29 were for publishing, after the traffic had ended. Three machines' disks can't hold 2 B. A span's p99 was 25 ms at the median.
+0.9% were refused for overload, all in 15 s that began while a node was losing 2.4 cores. One driver started 15 s late, and missed its last requests too. None of 7,869 checked answers was wrong, nor any of 2,000 sampled rows.
+
+**The requests then rose from nothing to 100,000 a second** in 200 s, over 4,000 connections, beside the usual backfill.
+
+| Asked, a second | Missed | p50 ms | Busy cores of the first machine |
+|---|---|---|---|
+| Up to 55,000 | Up to 2% in single spans, mostly while a host withheld over 2 cores | 4 to 11 | Up to 5.6 |
+| 57,000 to 82,000 | Up to 8% in nearly every span | 9 to 15 | 5.8 to 6.0 |
+| 85,000 to 100,000 | 12 to 51% | 10 and more | Up to 6.6 |
+
+At 100,000 they answered about 87,000, and refused the rest for overload. They did not collapse, and a request then took under 190 µs.
+
+## 300 nodes again
+
+Fifteen machines of 8 cores ran 20 nodes each, with 1,200 shards, TLS and the second build. All but the five members were sized for 384 MiB.
+The checker ran its wide workload with `--storm` for seven minutes. A node was killed; a machine with a member lost power for 20 s; a zone was cut off for 20 s; and all nodes were cut from the broker for 15 s.
+
+**It found no wrong value in 2,843,510, but its verdict is a failure:** no live fold served a read, so that path went unchecked. We did not find why. While the one node was down, writes paused for 2.1 s, and none of 2,703 scores was refused.
+Nodes on the most starved machines were taken for dead every few seconds throughout, and 10,052 calls were refused as stale. **Five nodes ran out of their 96 MiB of heap,** at least three of them after the clients had stopped. We did not trace that.
+
+| A new topic | First under 5 s of lag | Under 2.5 s, for 5 s |
+|---|---|---|
+| 48 partitions, on new nodes | 17 s | 52 s |
+| Another such | 16 s | 33 s |
+| 1,200 with `partitioner: furrow`, beside the checker's tables | 73 s | Not in 120 s |
+
+Our call for the table's lag asks every shard, and itself took 1 to 3 s, which is counted in. **So the target of 30 s is met only at the lag that scores allow, and only without ranges.** The ranged topic was not profiled.
