@@ -36,6 +36,8 @@ public final class ArrowLayout {
   }
 
   /**
+   * Places the next column.
+   *
    * @param lengths of its validity and its values, or for a text its offsets and its bytes
    */
   public void addColumn(int nulls, long... lengths) {
@@ -47,6 +49,8 @@ public final class ArrowLayout {
   }
 
   /**
+   * Makes the stream, once all columns have their places.
+   *
    * @param fill gets the whole stream, and the place of each buffer in it
    */
   public byte[] stream(Schema schema, BiConsumer<byte[], Iterator<ByteBuffer>> fill) {
