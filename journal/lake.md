@@ -47,7 +47,7 @@ Most are one or two runs, and old and new did not alternate, so trust only large
 DuckDB's driver made a call through JNI for each text. Its Arrow export now gives whole chunks, which are copied to the heap, so that other threads can make rows of them. An entity's rows stay in order, since the parts' batches are sent in the file's order.
 Nothing in this change touches the nodes, so their difference is noise, or other work on the write path.
 
-**It cost wide tables of numbers some CPU,** since they had no such calls to save. Starting Arrow takes about a second, which shows in small files: four loads of 20,000 rows went from 19 to 23. CSV and JSON still take one thread.
+**It cost wide tables of numbers some CPU,** since they had no such calls to save. In alternate runs of 1 M rows, the client took 10.6 to 11.7 before and 13.6 to 13.8 after, in about the same time on three cores. Starting Arrow takes about a second, which shows in small files: four loads of 20,000 rows went from 19 to 23. CSV and JSON still take one thread.
 
 **Three times DuckDB is missed,** at five times. A node spends a quarter on compiling, a quarter on flushes and merges, 15% on its memory tables and 9% on checking and splitting rows.
 Only staging sorted runs, past the log and the memory tables, would take whole steps out. That was not built.
