@@ -83,11 +83,11 @@ public final class Obstacles {
                                     .erased(load.tableId())
                                     .keyTypes()
                                     .contains(one.entityType()))
-                || (catalog.tables().stream()
+                || catalog.tables().stream()
                     .anyMatch(
                         table ->
                             one.entityType().equals(table.schema().idColumn())
-                                && awaitsLoad(catalog, table.id(), through))));
+                                && awaitsLoad(catalog, table.id(), through)));
     Set<Long> inReject =
         inRejects.onAll(instant, instant).stream().flatMap(Stream::of).collect(Collectors.toSet());
     obstacles.put(REJECTS, ofKeysErasedAt(inReject));
