@@ -94,7 +94,9 @@ Six nodes of one core took 166,000 events/s, and then 8,000 scores/s over four e
 | The compiler at nice 7 from the warm-up's end, alone | 1,377 | 0 | Over 5 s |
 | The governor remembers, and `Backlog` measures from fetch to fetch | 978 | 0 | Over 5 s, from the leader's node alone |
 | Also the compiler at nice 10, once the loops have under two fifths | 1,807 | 1,695 | 1.6 s |
+| Also a reader that needs 34%, and [loops that sleep as they rest](../experiments/governor/sleeping-loops.patch) | 1,825 | 4,218 | 0.9 s, and 2.0 at most |
 
+- At 2,000/s, the first three seconds of the flood still cost a tenth of ten seconds' scores, while the reader makes up what it lost.
 - A reader hears of its topic's end only with each fetch, so its backlog seemed to shrink in between. In simulation, with fetches of 0.8 s, it was still 2.1 s behind after nine seconds, and is now under one.
 - With the loops at their least, the compiler still took 27 to 30% of the leader's core, and the reader 28%. A nice value can't be taken back without privileges, so that is the last resort.
 - **Once it governed, it cut too readily.** On three machines of eight cores, after one lost its power, the others refused 97% of scores for 25 s beside three idle cores. Their readers were behind, but waited for fetches.
@@ -134,6 +136,17 @@ This kernel ticks every 4 ms, and a thread that does not call it keeps its core 
 | Without it | 6,930; 40 | 4,734; 200, while builds ran on the same cores and the loops got a third of theirs |
 
 The answers are enough, but **the p99 of 25 ms is missed.** A refusal costs about 60 µs here, so at three times a loop with a third of a core has time for little else.
+
+**`standard`, three times in one run.** The same nodes had 20,000 borrowers and a guessed capacity of 6,000. Other work on the machine changed the speed of these cores by half or more from one phase to the next.
+
+| Plain callers | Answered/s | Their p99, ms | Afterwards |
+|---|---|---|---|
+| 1.5 times | 5,951; 5,365; 4,370 | 26; 29; 37 | 1, 4,344 and 300 misses |
+| 3 times | 4,247; 5,802; 10,280 | 923; 197; 18 | 185, 81 and 2 misses |
+| 3 times, behind `deploy/haproxy.cfg`, in another run | 8,439; 10,471; 7,595 | 58; 45; 51 | 25, 49 and 3 misses |
+
+A steady second now has a p99 of 12 to 19 ms, where it had 21 to 28. The rest is from onsets, and from seconds in which the loops could do little but refuse.
+The proxy prevents those, but with its queue of 10 ms it also refused 102 of 14,000 requests in the calm before, when nodes stalled.
 
 ## What neighbours cost
 
