@@ -157,7 +157,14 @@ Opening and replaying then cost 10 to 14 CPU-seconds, against 4 to 5 for opening
 As root, we gave the quick compiler nice -10 and the optimizing one -5. With the cache, 90% were then answered after 30 s, against 50, and opening and replaying took 7 CPU-seconds, against 12 to 14.
 
 A node has no right to raise a priority, and [lasting ones lose](#what-we-tried-on-one-core). So `CompilersFirst` makes every other thread nicer by 9, and the optimizing compiler by 4. When the warm-up ends, the compilers become as nice as the rest.
-The price is a process that stays at nice 9, which matters only beside busy programs in its own cgroup. Its one run here took 48 s, but a whole test suite began on the same cores during it.
+The price is a process that stays at nice 9, which matters only beside busy programs in its own cgroup.
+
+| One run each, without the cache | Seconds to 90% | Opening and replaying, CPU-s | Loading models | Compilers |
+|---|---|---|---|---|
+| Compilers first | 32 | 5.2 | 2.6 | 31 |
+| The same build with it off, straight afterwards | 43 | 14.7 | 5.5 | 17 |
+
+An earlier run with it took 48 s, but a whole test suite began on the same cores during that.
 
 On a machine of its own, at 3,000 requests/s, `482d666e4` answered 90% after 30 s, and `e1a180606` after 32 and 28. That build has the first four changes of the table, so **they gain nothing there that two runs can show.**
 
