@@ -119,7 +119,7 @@ None of 15,687 checked answers was wrong. **We have not found the cause.** Drain
 | Do 300 nodes pass the history checker, and start a topic in 30 s? | [96 were bound by the machine](stream-scale.md#starting-a-topic). | 15 of 8 cores, and one for the checker |
 
 The machines were as above, but **the hosts were more crowded:** they often withheld half of a machine, from drivers and brokers too, and a replacement was no better. Hardly a span of 5 s was free of it.
-So these runs say much about costs and collapses, and little about 15 ms. The first build was `482d666e`. The second was `0730fcd9` with [the reader's cure](stream-readers.md#a-second-cursor-that-never-caught-up). Every set-up was quick, and CPU is the nodes' as measured.
+So these runs say much about costs and collapses, and little about 15 ms. The first build was `482d666e`. The second was `0730fcd9` with [the reader's cure](stream-readers.md#a-second-cursor-that-never-caught-up). The third, `c592b4cf`, also has the cures of the governor and the client that these runs led to. Every set-up was quick, and CPU is the nodes' as measured.
 
 ## The main job again
 
@@ -155,10 +155,12 @@ One of the three machines lost its unsynced writes under the full load, and was 
 | First | 82% | The same, with events at most 2 s late at the broker. It fell to 40 s behind while the node returned. |
 | Second | 86% | Void: a starved driver was 10 s late, and scores were stale before the cut. The readers caught up at 400,000 events/s. |
 | Second | 47% | No score was stale after the cut. But for 25 s, nearly all were refused for overload. |
+| Third | 1.2%, and 3.6% of the minute after the cut | 14% were refused or late in the first 15 s, and under 0.1% after that. The cut came later in this run. |
 
 - **The first cause was [the reader](stream-readers.md#a-second-cursor-that-never-caught-up),** and is cured.
-- **The second is the governor.** It sheds scores while a stream is behind, though three cores of each survivor were idle, and its one reading thread gained nothing. Once the lag was gone, the two served all 40,000 a second, without a miss, at a p99 of 28 to 66 ms.
-- In all four runs, the returning node copied all twelve stores whole, since no log reached back. In the last, that brought another 20 s of refusals.
+- **The second was the governor.** It shed scores while a stream is behind, though three cores of each survivor were idle, and its one reading thread gained nothing. Once the lag was gone, the two served all 40,000 a second, without a miss, at a p99 of 28 to 66 ms.
+  It now sheds for a stream only if the reader waits for a core.
+- In the first four runs, the returning node copied all twelve stores whole, since no log reached back. In the fourth, that brought another 20 s of refusals. In the fifth it copied none, but the traffic ended before it was ready.
 
 ## A lag of 20 minutes
 
@@ -213,9 +215,9 @@ Both ran on the three machines of 8 cores, with the second build and 300,000 eve
 
 | Asked, a second | Missed | p50 ms | Busy cores of the first machine |
 |---|---|---|---|
-| Up to 55,000 | Up to 2% in single spans, mostly while a host withheld over 2 cores | 4 to 11 | Up to 5.6 |
+| Up to 55,000 | Up to 4% in single spans, mostly while a host withheld over 2 cores | 4 to 11 | Up to 5.6 |
 | 57,000 to 82,000 | Up to 8% in nearly every span | 9 to 15 | 5.8 to 6.0 |
-| 85,000 to 100,000 | 12 to 51% | 10 and more | Up to 6.6 |
+| 85,000 to 100,000 | 12 to 54% | 10 and more | Up to 6.6 |
 
 At 100,000 they answered about 87,000, and refused the rest for overload. They did not collapse, and a request then took under 190 µs.
 

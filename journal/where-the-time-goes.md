@@ -66,4 +66,10 @@ One request's limit is the tunnels' round trip of up to 2 ms, a device read of 0
 - **The tail follows the hosts.** The worst driver was the one whose host withheld most. In 20 s with 0.3 cores withheld, 0.7% of scores were in their node for over 15 ms; with 1.2 cores, 5%.
 - **Writes cost about 90 µs of the 245.** With a seventh of the events and no backfill, a request took 154.
 - **The distance to the limit is spread out.** No method of Furrow's has over 1.1% of the profile by itself. Evaluating is the largest step, at 41 µs over its limit, and then routing and answering, at 27.
-- **The hard cases are not in this table.** [Losing a machine](separate-machines.md#a-power-cut) stopped most scores while the survivors were half idle. That, and not the CPU, is what to cure first.
+- **The hard cases are not in this table.** [Losing a machine](separate-machines.md#a-power-cut) stopped most scores while the survivors were half idle. That, and not the CPU, was the thing to cure first.
+
+## After those cures
+
+`c592b4cf` ran the same load on the same machines for 138 s, without pinning or rollbacks. The hosts withheld 0.4 to 1.2 cores of a node, and up to 2.5 of a driver.
+A request took 235 µs, or 3.1 times the limit, and the whole machines 340. Of 8 cores, the node's own code had 2.33, its time in the kernel 0.81, the tunnel 0.58, the host 0.85, and 2.28 were idle.
+A score was in its node for 2.8 ms on average, and 1.3 to 3.7% took over 15 ms. So the calm job is as it was. What stands in the way here is the loops' wait for a core, which was 1.17 cores' worth beside 1.81 of running.
