@@ -168,6 +168,8 @@ The run had 40,000 requests/s for 35 minutes, but only 40,000 events/s and no ba
 
 One driver missed 1.1%. The other had only 4 cores, which was our mistake, and missed 14%. Nearly all were answers that came too late. The nodes took over 15 ms for 0.4% of their scores, and for at most 2.6% on the most starved.
 In the 15 spans in which no node nor that driver lost half a core, its p99 was 8.5 ms at the median; in the other 405, it was 56.
+From the moment that the lag began, a span's longest request was often 100, 200 or 400 ms. By reading, those are [held refusals](governor.md): a node that is short of CPU holds a connection's third stale refusal in a row.
+A strict team's connections then fill, and its refusals become time-outs. Nothing was tried, since restarts rely on that hold.
 Catching up at 120,000 events/s took 3.8 more cores, or 32 µs an event, where a live one takes about 11.
 
 ## `fraud` on twelve machines
