@@ -95,8 +95,9 @@ Six nodes of one core took 166,000 events/s, and then 8,000 scores/s over four e
 | The governor remembers, and `Backlog` measures from fetch to fetch | 978 | 0 | Over 5 s, from the leader's node alone |
 | Also the compiler at nice 10, once the loops have under two fifths | 1,807 | 1,695 | 1.6 s |
 | Also a reader that needs 34%, and [loops that sleep as they rest](../experiments/governor/sleeping-loops.patch) | 1,825 | 4,218 | 0.9 s, and 2.0 at most |
+| **What we kept:** the same without the sleep, on a quieter machine | 2,052, which is all | 6,139 | 0.8 s, and 1.2 at most |
 
-- At 2,000/s, the first three seconds of the flood still cost a tenth of ten seconds' scores, while the reader makes up what it lost.
+- At 2,000/s on the slower runs, the flood's first three seconds cost a tenth of ten seconds' scores, while the reader makes up what it lost.
 - A reader hears of its topic's end only with each fetch, so its backlog seemed to shrink in between. In simulation, with fetches of 0.8 s, it was still 2.1 s behind after nine seconds, and is now under one.
 - With the loops at their least, the compiler still took 27 to 30% of the leader's core, and the reader 28%. A nice value can't be taken back without privileges, so that is the last resort.
 - **Once it governed, it cut too readily.** On three machines of eight cores, after one lost its power, the others refused 97% of scores for 25 s beside three idle cores. Their readers were behind, but waited for fetches.
