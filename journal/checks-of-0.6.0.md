@@ -34,6 +34,7 @@ After each step every node replays earlier scores, explains decisions and builds
 | `74ac1e6a` | 2 | Passed. No decision was missing. A topic whose rows omit an optional field and carry an undeclared name was read as before, up to the finish. |
 | `b2d697f7` | 4 | Passed, with 238 files in the archive. One decision was missing, from just before a node of 0.5.0 was killed, as that release allows. |
 | `482d666e4` | 8 | Passed. One decision was missing, from while two nodes ran 0.5.0. |
+| `a63c69b42` | 81002 | Passed, 204,389 calls. This run used the recorder [below](#the-promises-under-faults), with TLS. Nodes of each release were rebuilt from the other's copies, and one went back. A kill of all and a split followed the finish, and the new release restored 0.5.0's backup. A restart paused writes for at most 2.3 s. |
 
 `ReleasedFormatsTest` now keeps a folder that 0.5.0 wrote, with runs, summaries, spill files and a log. Its first two versions failed by my errors: a variance of 10^34 was saved in another spelling, and the test expected what only an upgrade from before 0.5.0 does.
 
@@ -79,6 +80,13 @@ The first kind of run is a black-box recorder with an oracle of its own, whose n
 | `d0f488d9` | 3 | The real connector in 21 shapes, and random transactions | The first two wrong values are gone. **Failed** three: the `DEFAULT`, and two in which one of two rows with one id is deleted. |
 | `d0f488d9` | 4 | Four stops and crashes of Connect amid updates of the same rows | Passed. A repeated change has the same `sequence`. |
 | `663fc45cf` | 1 | The real connector in 33 shapes: unlogged changes, shared ids and dates | Ended twice by my error, since partitions had no topics. Then **failed** nine, [as below](#the-heartbeat-that-reports-unlogged-changes). Twelve random series of shared ids passed. |
+| `68206c334` | 2 | The same in 38 shapes | Ended once, since PostgreSQL now refuses `SET UNLOGGED`. Then the five wrong values were gone, and 37 passed. It **failed** a transaction that truncates a partitioned table, fills it and truncates one partition: 9,100 for 0. |
+| `a63c69b42` | 7224 | The fuzzer of values with full tails, and its oracle mended | Passed, 66,737 values, but on none would the old oracle have differed. |
+| `68206c334` | 8203 | The same, made to pile five loads and imports on the same hours | Passed, 9,031 values. On 321 the old oracle differs, and Furrow follows [the documented rules](../docs/internals/storage.md#simulated-imports). So that oracle was wrong, as was supposed of seed 7224. |
+| `a63c69b42` | 8201, 8202 | The same with `slope`, `nth_last`, `latest_per` and months, over imports and over 46 days; on one node with the optimising compiler | Passed, 69,357 values |
+| `68206c334` | 8300 to 8315 | The fuzzer of marks | Passed |
+| `68206c334` | 1 | A purge of keys that are ids of a shop's rows, or in its decisions, on three copies and through a restart | Rows of 13 kinds, histories and exports passed. It **failed** four ways: a refusal's text and the file of recent calls kept the key, one erased second key made a training set of decisions fail whole, and a pending load turned earlier reads into 410. |
+| `68206c334` | 5 | 24 XGBoost boosters with codes for null | **Two were served with other scores,** as the limits allow: their code lay among the values of a column that also had nulls. None was refused for nothing. |
 
 Earlier bugs have 221 scripts on real processes, of which three are about speed under overload and were left to others. The cores did not allow all the rest, and 134 have passed, on `9eca426e`, `b2d697f7` or `f81d8bc5`.
 Seventeen declare flattened feeds, and so needed a new set-up. Six of those now use `format: debezium`, and no longer accept a refusal. Ten run at level 5, and one dropped a line. All 17 pass, but that one first failed at level 5, where its rule does not apply.
@@ -112,6 +120,8 @@ Both went by the guides alone, at `482d666e4`, on three nodes and a SeaweedFS.
 | A credit model of 14 features on Berka's 30,200 transactions, with 22,985 generated rows of its loans | All 583,940 values equal DuckDB's: in training, a month `ago`, with hindsight, after the nightly job and as drafts. The rows have corrections, retractions and nulls, and the labels lie on month ends, a leap day and changes of the clocks. Ten bad definitions were refused with their cause. |
 
 The first found **a wrong value:** an export with `--versions` could be imported, and `replaced_at` was ignored with a note. No page listed the columns of exported decisions, and the README still denied exports and months.
+
+At `68206c334` that import was refused, and the credit model again equalled SQL. A step that my error had hidden then **failed**: an export spelt `outcome` in capitals, so SQL written by the reference found none of 301 decisions.
 
 ## A second reading of loosened tests
 
