@@ -56,6 +56,9 @@ The first kind of run is a black-box recorder with an oracle of its own, whose n
 | `482d666e4` | 7104 | `local`, with seven kinds of fault | Passed |
 | `482d666e4` | 81001 | Recorder, with seven partitions, broken links and kills, on four saturated cores and heaps of 320 MB | **Failed** to heal in 120 s after a kill, and writes paused for 10 s. Primaries moved in a circle, 15 times in 80 s, with no node down or slow. `bc155f96f` answers that. No value was wrong in 128,614 calls. |
 | `482d666e4` | 8101 | `local --archive --erasures --ranged`, wide, with five faults on those cores | **Failed** to finish a split in 2 minutes; it took 6, while the registry changed its leader 14 times. No live fold served a read. The 988,576 values, 113 exports and the restore passed. |
+| `76f2dfdd7` | 82001 | Recorder, with clocks 6 s and a year off, cuts and freezes | Passed, 99,499 calls. It drew no majority of wrong clocks. |
+| `4df56c241` | 82010 | Recorder, with power cuts of all nodes, in a split and in the nightly job, an old disk and two partitions | Passed, 71,655 calls |
+| `7917116cd` | 82020 | `local --archive --erasures`, wide, with five faults on four saturated cores | **Failed.** A node that was killed while the archive was away had copies still catching up after 2 minutes, and writes paused for 3.07 s. Primaries still moved 11 times in 80 s. The split ended within a minute. No live fold served a read, for a cause that was not found. The 742,440 values passed. My time limit ended it in its restore, which is unjudged. |
 
 ## Values, and the scripts of earlier bugs
 
