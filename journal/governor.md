@@ -144,10 +144,11 @@ The answers are enough, but **the p99 of 25 ms is missed.** A refusal costs abou
 |---|---|---|---|
 | 1.5 times | 5,951; 5,365; 4,370 | 26; 29; 37 | 1, 4,344 and 300 misses |
 | 3 times | 4,247; 5,802; 10,280 | 923; 197; 18 | 185, 81 and 2 misses |
-| 3 times, behind `deploy/haproxy.cfg`, in another run | 8,439; 10,471; 7,595 | 58; 45; 51 | 25, 49 and 3 misses |
+| 3 times, behind `deploy/haproxy.cfg` with a queue of 10 ms, in another run | 8,439; 10,471; 7,595 | 58; 45; 51 | 25, 49 and 3 misses |
+| The same with 60 ms, in a third | 7,758; 8,672; 7,193 | 109; 100; 111 | 0, 3 and 0 misses |
 
 A steady second now has a p99 of 12 to 19 ms, where it had 21 to 28. The rest is from onsets, and from seconds in which the loops could do little but refuse.
-The proxy prevents those, but with its queue of 10 ms it also refused 102 of 14,000 requests in the calm before, when nodes stalled.
+The proxy prevents those, but with its queue of 10 ms it also refused 102 of 14,000 requests in the calm before, when nodes stalled. With 60 ms it refused none then, so we kept that.
 
 ## What neighbours cost
 
