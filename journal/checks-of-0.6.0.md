@@ -90,6 +90,8 @@ The first kind of run is a black-box recorder with an oracle of its own, whose n
 | `68206c334` | 8300 to 8315 | The fuzzer of marks | Passed |
 | `68206c334` | 1 | A purge of keys that are ids of a shop's rows, or in its decisions, on three copies and through a restart | Rows of 13 kinds, histories and exports passed. It **failed** four ways: a refusal's text and the file of recent calls kept the key, one erased second key made a training set of decisions fail whole, and a pending load turned earlier reads into 410. |
 | `68206c334` | 5 | 24 XGBoost boosters with codes for null | **Two were served with other scores,** as the limits allow: their code lay among the values of a column that also had nulls. None was refused for nothing. |
+| `7917116cd` | 1 | The purge again | No file or answer had the key. It still **failed** the pending load, and a training set of decisions is refused if the erased key was a numeric input. |
+| `7917116cd` | 3 | The real connector in 38 shapes | Stopped unjudged by my time limit |
 
 Earlier bugs have 221 scripts on real processes, of which three are about speed under overload and were left to others. The cores did not allow all the rest, and 134 have passed, on `9eca426e`, `b2d697f7` or `f81d8bc5`.
 Seventeen declare flattened feeds, and so needed a new set-up. Six of those now use `format: debezium`, and no longer accept a refusal. Ten run at level 5, and one dropped a line. All 17 pass, but that one first failed at level 5, where its rule does not apply.
@@ -124,7 +126,7 @@ Both went by the guides alone, at `482d666e4`, on three nodes and a SeaweedFS.
 
 The first found **a wrong value:** an export with `--versions` could be imported, and `replaced_at` was ignored with a note. No page listed the columns of exported decisions, and the README still denied exports and months.
 
-At `68206c334` that import was refused, and the credit model again equalled SQL. A step that my error had hidden then **failed**: an export spelt `outcome` in capitals, so SQL written by the reference found none of 301 decisions.
+At `68206c334` that import was refused, and the credit model again equalled SQL. A step that my error had hidden then **failed**: an export spelt `outcome` in capitals, so SQL written by the reference found none of 301 decisions. At `7917116cd` every step of that trial passed.
 
 ## A second reading of loosened tests
 
