@@ -44,6 +44,7 @@ These compare the baseline with `482d666e`, by turns. Two clusters ran side by s
 | `standard --borrowers 50000 --train 300000` | 16,300; 16,700; 17,600 | 15,300; 16,800; 18,800 |
 
 `hot` had become worse: its first two runs missed 269 and 2 requests, where the baseline missed none. The compilers took twice the baseline's time in both.
+In later runs by turns, beside two other benchmarks, neither that commit nor `d7db594a` missed any. The first answered 2,630, 2,419 and 2,993 at a p99 of 8.5, 16.7 and 9.1 ms, and the second 3,146, 3,275 and 3,293 at 12.0, 7.7 and 9.7.
 
 `fraud` on six nodes at 8,000 requests a second ran by turns at `2fac22eb`. The baseline answered 636, 646 and 621 requests per CPU-second, at a p99 of 80, 68 and 96 ms.
 That commit answered 1,106, 1,132 and 1,150, at 7.7, 6.5 and 6.7 ms. Both had the caveat of too much cache. A request took 332 to 349 µs of scoring, 140 of sockets and reads,

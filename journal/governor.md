@@ -189,3 +189,25 @@ One run of `overload-java` with nodes of 3 GiB, on crowded cores, never ended, a
 
 - A node with that heap took 8,000 TLS connections, at 3 KB of heap and 30 KB outside it for each, and closed the oldest beyond its limit. After 40 s of 27,000 requests a second on crowded cores, all three nodes answered `/ready` within 20 ms.
 - `CacheLimit` lowers a node's cgroup limit to just under its use, and lifts it at once. If its thread loses its core in between, a node that grows is killed, and nothing restarts it. A process of 50 MB was killed that way. With the cgroup's killer switched off it waited instead, so the benchmark now switches it off.
+
+## Overload and neighbours on a machine of their own
+
+```sh
+furrow bench --borrowers 20000 --tls --connections 3000 --node-cores 2 --node-memory 6 --capacity 14000 --warmup 45s --ramp 25s \
+  --overload 1.5,3 --neighbour slow-model,wide-reads,portfolio,training --trouble-at 6s --trouble-for 12s --duration 112s
+```
+
+The nodes and the driver had six cores each, and two other benchmarks had the machine's other cores. The builds ran by turns. Two of the three runs of `482d666e` did not end within 230 s, and left no figures.
+Cells are the p99 of the answers during each trouble, in ms. The capacity was given, and is too low, since more than that was answered. No answer was stale or wrong.
+
+| Trouble | `482d666e` | `d7db594a` | Answered a second, or missed, at `d7db594a` |
+|---|---|---|---|
+| 21,000 requests/s | 46 | 73; 75; 50 | 15,500; 17,900; 17,300 |
+| 42,000 | 28 | 120; 172; 169 | 15,200; 22,600; 22,700 |
+| A slow model | 305 | 139; 189; 241 | 3.2%; 2.3%; 8.3% |
+| Wide reads | 51 | 23; 20; 22 | 0; 0; 0.05% |
+| A portfolio | 49 | 25; 28; 17 | 0; 0.29%; 0 |
+| Training | 31 | 28; 24; 33 | 0 |
+
+Wide reads and portfolios cost the others half as much as before, and every row still misses its target. Under overload the newer build was slower than the older one's only run.
+It still cut the loops' time for any stream that lagged, which `a95cf1a1` ended; whether that was the cause is not known.

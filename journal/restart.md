@@ -168,6 +168,17 @@ An earlier run with it took 48 s, but a whole test suite began on the same cores
 
 On a machine of its own, at 3,000 requests/s, `482d666e4` answered 90% after 30 s, and `e1a180606` after 32 and 28. That build has the first four changes of the table, so **they gain nothing there that two runs can show.**
 
+Later runs had a machine of their own, three nodes of 2 cores and 3,000 requests/s, by turns. A dash is a run that ended, 45 s after the kill, before it got there.
+
+| Build | Seconds to 90% | Until normal |
+|---|---|---|
+| `482d666e` | 29; -; 32 | -; -; 37 |
+| `d7db594a`, with the compilers first | 30; 27; 26 | 35; 28; 31 |
+| The same with the start cache | 23; 21; 22 | -; 37; 33 |
+
+So the compilers' priority and the other changes together gain about 3 s, and the cache 5 more. **We left `CompilersFirst` off by default:** the target of 15 s is missed either way,
+and a node that shares its cores would lose to its neighbours for as long as it runs. The cache was not timed there without it.
+
 ### The start cache
 
 Without traffic, a node with the cache could score after 16.3 s and 29 CPU-seconds, against 20.9 s and 35. It was listening after 4.1 s, against 7.4. Under load the registry had a leader after about 9 s, against 14.

@@ -35,8 +35,7 @@ public final class NodeJvm {
 
   /** The command that runs a node which has this machine, or container, to itself. */
   public static List<String> command(Path dataFolder, List<String> arguments) {
-    int cores = Runtime.getRuntime().availableProcessors();
-    return command(1, dataFolder, whenAlone(memoryMib(1), cores), arguments);
+    return command(1, dataFolder, keepingItsHeap(memoryMib(1)), arguments);
   }
 
   /**
@@ -78,8 +77,7 @@ public final class NodeJvm {
   public static List<String> asIfAlone(long memoryMib, int cores) {
     // The collector is left open, so that FURROW_NODE_JAVA_OPTS can still choose another.
     return Stream.concat(
-            options(memoryMib, cores, whenAlone(memoryMib, cores)).stream(),
-            loopsFor(cores).stream())
+            options(memoryMib, cores, keepingItsHeap(memoryMib)).stream(), loopsFor(cores).stream())
         .filter(option -> !COLLECTOR_OPTION.matcher(option).matches())
         .toList();
   }
@@ -104,18 +102,6 @@ public final class NodeJvm {
             "-XX:MaxHeapFreeRatio=100",
             "-XX:+AlwaysPreTouch",
             "-XX:+UseTransparentHugePages");
-  }
-
-  /** The options for a node that need not consider other programs. */
-  private static List<String> whenAlone(long memoryMib, int cores) {
-    List<String> options = new ArrayList<>(keepingItsHeap(memoryMib));
-    // Off by default on a small or shared machine, since it leaves the node nicer than its
-    // neighbours, and on one core, all of which the compilers would take. A restart under load
-    // took 32 s, not 43. Turn it on for any node with a cgroup of its own. See journal/restart.md.
-    if (memoryMib >= ROOMY_MIB && cores >= 2) {
-      options.add("-Dfurrow.compilersFirst=true");
-    }
-    return options;
   }
 
   private static long memoryMib(int nodesOnMachine) {

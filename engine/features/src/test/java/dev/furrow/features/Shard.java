@@ -67,8 +67,11 @@ final class Shard implements AutoCloseable {
 
   final Checkpoints checkpoints = new Checkpoints(this::catalog);
   final Summaries summaries = new Summaries(this::catalog);
-  private final Evaluator hasty = new Evaluator(Reader.residentOnly());
-  final Evaluator evaluator = new Evaluator(Reader.waiting());
+  // With the process's own, a key that one test made busy would be busy in the next.
+  private final BusyKeys busyKeys = BusyKeys.usual();
+  private final Evaluator hasty =
+      new Evaluator(Reader.residentOnly(), () -> {}, () -> {}, busyKeys);
+  final Evaluator evaluator = new Evaluator(Reader.waiting(), () -> {}, () -> {}, busyKeys);
   ShardStore store;
 
   Shard(Path folder) {

@@ -73,6 +73,9 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     CompletableFuture<Node> started = new CompletableFuture<>();
+    // Off by default, since the node stays nicer than its neighbours for good, and a restart under
+    // load gains only about 3 s of 30. Turn it on for a node with two cores or more and a cgroup of
+    // its own. See journal/restart.md.
     if (Boolean.getBoolean("furrow.compilersFirst")) {
       CompilersFirst.until(() -> started.isDone() && started.join().isWarm());
     }
