@@ -157,3 +157,5 @@ A mirror's check judges each row of each entity as the check of deletions judges
 
 The eight new lies first took `WideWorkloadTest` to 497 CPU-seconds, since each forged history was judged from nothing. Those that keep the rows now share the oracle's answers, and it takes 159, where 177 was recorded before. These are single runs on a crowded machine.
 One run in between missed the endless month, since reads at a month's end were left to chance. A client of their own now makes them.
+
+A later run of the real Debezium against SQL, with seed 4 at `7917116c`, passed all 38 cases.
