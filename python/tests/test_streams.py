@@ -125,7 +125,8 @@ def test_many_keys_are_read_at_both_times(client: furrow.Client, view: str) -> N
 
 def test_labels_keep_their_order_and_a_bad_one_its_number(client: furrow.Client, view: str) -> None:
     client.import_history(view, ROWS, *RANGE, available_after="0s")
-    keys = [random.choice(["1", "2", "3"]) for _ in range(140_000)]  # More than one call takes.
+    stranger = uuid.uuid4().hex  # Other tests' tables have the small numbers.
+    keys = random.Random(1).choices(["1", "2", stranger], k=140_000)  # More than one call takes.
     labels = pa.table({"borrower": keys, "event_time": pa.repeat(AT, len(keys))})
 
     with pytest.warns(UserWarning, match="no table has the key"):
