@@ -35,7 +35,8 @@ class SlowElectionTest {
 
       try (FurrowClient client = FurrowClient.connect(other, nodes.token())) {
         long began = System.nanoTime();
-        client.heartbeat("events", Times.wallClock());
+        // A later time would be cut to the node's estimate, which can be past frozenAt.
+        client.heartbeat("events", time(client));
         nodes.pause(leader);
         long frozenAt = time(client);
         eventually().until(() -> time(client) > frozenAt + Times.SECOND / 2);
