@@ -159,3 +159,11 @@ The eight new lies first took `WideWorkloadTest` to 497 CPU-seconds, since each 
 One run in between missed the endless month, since reads at a month's end were left to chance. A client of their own now makes them.
 
 A later run of the real Debezium against SQL, with seed 4 at `7917116c`, passed all 38 cases.
+
+Three more ran side by side at `e4290461`, on eight cores each, while the whole test suite used the same cores.
+
+| Seed | Run | Verdict |
+|---|---|---|
+| 91000 | `local --archive --erasures`, with six faults | Passed, 545,012 values |
+| 91001 | Recorder, with power cuts | **Failed** on two pauses of the stream, of 6.2 s beside a deaf node and 5.5 s beside a frozen one. Their cause was not traced. None of 705,396 checks found a violation. |
+| 91002 | An upgrade from the real 0.5.0 | Passed, 179,086 calls |

@@ -12,6 +12,8 @@ Each commit had a fresh set-up, which its three runs shared. No checked answer w
 | `d0f488d9` | Most of the speed work | 3,262; 3,554; 3,228 | 6.5; 6.3; 7.6 | Itself, with the options below |
 | `e9776c7f` | The baseline | 2,223; 2,104; 2,115 | 7.0; 27.1; 7.8 | `482d666e` |
 | `482d666e` | The rest of that work | 3,317; 2,929; 3,683 | 7.0; 8.7; 6.5 | The baseline |
+| `e9776c7f` | The baseline | 2,112; 2,124; 1,947 | 8.0; 7.9; 20.3 | `e4290461` |
+| `e4290461` | A spare loop, and shards that save by turns | 3,670; 3,659; 3,532 | 4.8; 5.3; 5.7 | The baseline |
 
 The cures cost about 5%, which is within the runs' spread. In the baseline's runs with a p99 of 17.9 and 54.0 ms, the host made the machine wait.
 The baseline has no spool of decisions. At `07609e43` the spool competed for the page cache, and at `f632d1a3` a fault in the benchmark's limit starved that cache.
@@ -27,7 +29,9 @@ Two options were tried on that commit, once each. Neither became the default, si
 | Compiling the streams' code early | 3,351 | 8.8 |
 | Both | 3,584 | 17.2 |
 
-The aim was twice the baseline at a p99 of 5 ms, on the way to 10,000. Neither half of it was met at `d0f488d9`.
+The aim was twice the baseline at a p99 of 5 ms, on the way to 10,000. `e4290461` has 1.73 times the baseline, and met the p99 in one run of three. Its median request is slower, at 1.0 to 1.1 ms against 0.85 to 0.96.
+A request took 91 to 95 µs of scoring, 43 of sockets and reads, 52 of upkeep, 21 of applying, 19 of compilers, 17 of Kafka, 16 of peers and logs, and 7 of the registry. Upkeep had been 45 at `482d666e`, and we did not find why it rose.
+Part of the compilers' fall from 28 is work that [now comes before the measured time](spare-loop.md).
 
 ## Other shapes
 
