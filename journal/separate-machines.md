@@ -157,10 +157,20 @@ One of the three machines lost its unsynced writes under the full load, and was 
 | Second | 47% | No score was stale after the cut. But for 25 s, nearly all were refused for overload. |
 | Third | 1.2%, and 3.6% of the minute after the cut | 14% were refused or late in the first 15 s, and under 0.1% after that. The cut came later in this run. |
 
-- **The first cause was [the reader](stream-readers.md#a-second-cursor-that-never-caught-up),** and is cured.
+- **The first cause was [the reader](stream-readers.md#a-second-cursor-that-never-caught-up),** which no longer parses every record twice.
 - **The second was the governor.** It shed scores while a stream is behind, though three cores of each survivor were idle, and its one reading thread gained nothing. Once the lag was gone, the two served all 40,000 a second, without a miss, at a p99 of 28 to 66 ms.
   It now sheds for a stream only if the reader waits for a core.
 - In the first four runs, the returning node copied all twelve stores whole, since no log reached back. In the fourth, that brought another 20 s of refusals. In the fifth it copied none, but the traffic ended before it was ready.
+
+Two more runs had other machines, and the code of `e4290461`: the earlier build `c506a9e8`, with `-Dfurrow.compilersFirst=false`. One driver lost 3.3 of its 6 cores throughout, and sent its events up to 2.8 s late.
+
+| Nodes | Missed | What happened |
+|---|---|---|
+| New | 64% of 200 s | **Nearly every score was stale for 130 s,** until 25 s after the lost node had its primaries again. The lag stayed between 5 and 11 s. It copied no store, and none of 8,005 checked answers was wrong. |
+| The same, warm | 13% of the minute after the cut | The lag stayed between 2 and 3.3 s. Its answers were not checked. |
+
+**So there is a third cause.** Nothing was read twice, and each survivor had three idle cores, but together they read only about 300,000 events/s, the stream's own rate. In the second run, a reader's thread rested for 46 to 51% of the time
+while it was behind, and waited for the broker for 10%. `Session.round` rests when writes take over 200 ms, when a feed is full, or when the broker last reported no backlog. We did not find which of those it was.
 
 ## A lag of 20 minutes
 
@@ -171,6 +181,16 @@ In the 15 spans in which no node nor that driver lost half a core, its p99 was 8
 From the moment that the lag began, a span's longest request was often 100, 200 or 400 ms. By reading, those are [held refusals](governor.md): a node that is short of CPU holds a connection's third stale refusal in a row.
 A strict team's connections then fill, and its refusals become time-outs. Nothing was tried, since restarts rely on that hold.
 Catching up at 120,000 events/s took 3.8 more cores, or 32 µs an event, where a live one takes about 11.
+
+A second run had the third build, 70,000 events/s, three drivers and 1,500 connections. The hosts withheld 0.2 to 2.1 cores of a node, and events were at most 0.2 s late. None of 83,990 checked answers was wrong.
+
+| Phase | Missed | A span's median p99, ms | The nodes' cores |
+|---|---|---|---|
+| The lag | 0.45% | 106 | 5.6 |
+| Catching up | 1.06% | 360 | 6.9 |
+| Loading the correction | 0.06% | 66 | 8.1 |
+
+In all 0.57% missed, nearly all by timing out, which fits the held refusals. Catching up took 6 µs an event, from 32. The correction of 82 M rows took 328 s, and was published 38 s after the traffic had ended.
 
 ## `fraud` on twelve machines
 
@@ -190,6 +210,13 @@ They had 12,000 borrowers, `--ranged`, and six drivers with a Java client for ea
 - The check called 5 of 7,604 answers wrong at 40,000, each with one more payment of a device than expected. The oracle had listed a device's payments driver by driver, and stopped at the first that was too new.
   A test now shows that fault, and the next run had none in 4,020. That cluster's data was gone, so we could not judge those five again.
 - The first check did not end in three minutes, since it sorted a merchant's payments once for each that was in flight. It now compares counts first.
+
+Twelve other machines ran the code of `e4290461`, and lost 0.1 to 2.6 cores each.
+
+- At 25,000 requests/s, four drivers missed 0.05 to 0.13%, at a p50 of 10 to 25 ms and a p99 of 91 to 167. Two had started 15 s late, and missed 8.5%, as the others' events ended before their requests. Hedges added 8%, and a request took 864 µs.
+- One of 2,916 answers was called wrong, with two payments too many for a busy merchant. Its replay is right by the oracle if its receipt is put at most 45 ms before its `as_of`, and the first verdict implies a receipt 50 to 55 ms before.
+  So that driver's clock was behind the others'. The oracle bounds another driver's payments by this one's clock, and allows for no skew. That is not mended.
+- A run at 40,000 through a power cut was void: a starved driver sent its events up to 32 s late, so every score was stale. **No run shows `fraud` cleanly through the loss of a machine.**
 
 ## 3 against 24 machines again
 
@@ -238,3 +265,5 @@ Nodes on the most starved machines were taken for dead every few seconds through
 | 1,200 with `partitioner: furrow`, beside the checker's tables | 73 s | Not in 120 s |
 
 Our call for the table's lag asks every shard, and itself took 1 to 3 s, which is counted in. **So the target of 30 s is met only at the lag that scores allow, and only without ranges.** The ranged topic was not profiled.
+
+The second round held 516 core-hours. About ten starts or runs were void, most because a driver started late or was starved.
