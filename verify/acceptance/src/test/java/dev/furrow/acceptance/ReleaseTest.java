@@ -90,6 +90,14 @@ class ReleaseTest {
   }
 
   @Test
+  void theUpgradeStepsAndWhatTheManualLinksToComeWithIt() {
+    assertThat(home.resolve("CHANGELOG.md"))
+        .hasSameBinaryContentAs(CHECKOUT.resolve("CHANGELOG.md"));
+    assertThat(home.resolve("journal/README.md")).isRegularFile();
+    assertThat(home.resolve("experiments")).isNotEmptyDirectory();
+  }
+
+  @Test
   void eachProgramCarriesOnlyItsOwnLibraries() throws IOException {
     assertThat(Files.readString(home.resolve("lib/node.classpath")))
         .contains("furrow-server", "kafka-clients")
