@@ -8,7 +8,6 @@ import dev.furrow.net.LoopBinding;
 import dev.furrow.server.node.DiskFailure;
 import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Accounts;
-import dev.furrow.server.scheduling.Governor;
 import dev.furrow.server.scheduling.LoopQueue;
 import dev.furrow.server.scheduling.Ticket;
 import io.netty.channel.ChannelHandlerContext;
@@ -395,18 +394,23 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
   @SuppressWarnings("ReferenceEquality")
   private long holdFor(Exchange exchange, Response response) {
     boolean isOverloaded = response.status() == ErrorCode.OVERLOADED.httpStatus();
+    boolean isRead =
+        exchange.match != null
+            && !exchange.route().changes
+            && exchange.route().access != Access.PUBLIC;
     if ((isOverloaded || response.status() == ErrorCode.UNAVAILABLE.httpStatus())
         && outbox.unanswered() == 1
-        && exchange.match != null
-        && !exchange.route().changes
-        && exchange.route().access != Access.PUBLIC) {
+        && isRead) {
       boolean hindersOthers =
           isOverloaded
               ? exchange.pass instanceof Exchange.Pass pass
                   && LoopQueue.ofThisLoop().isHinderedByRefusing(pass.ticket().team())
-              : Governor.OF_PROCESS.isShortOfCpu();
+              : LoopQueue.ofThisLoop().isHinderedByUnavailable();
       backoff = backoff == null ? new Backoff() : backoff;
       return backoff.refused(exchange.startedAt, System.nanoTime(), hindersOthers);
+    }
+    if (isRead && response.status() < 400) {
+      LoopQueue.ofThisLoop().countAnswered();
     }
     if (backoff != null) {
       backoff.answered();

@@ -42,6 +42,7 @@ public final class LoopQueue {
   private final Crew.@Nullable Member member = Crew.Member.ofThisThread();
   private final Map<Account, Integer> refusals = new HashMap<>();
   private final Lately counting = new Lately(Duration.ofMillis(100).toNanos());
+  private final RefusalShare unavailable = new RefusalShare();
   private int waitingParts;
   private boolean working;
   private boolean looksAgain;
@@ -154,6 +155,16 @@ public final class LoopQueue {
       refusals.clear();
     }
     return refusals.merge(team, 1, Integer::sum) > MANY_REFUSALS && isShared();
+  }
+
+  /** Counts a read that was refused as unavailable, and says whether such ones hinder the node. */
+  public boolean isHinderedByUnavailable() {
+    unavailable.refused();
+    return unavailable.isMost() && Governor.OF_PROCESS.isShortOfCpu();
+  }
+
+  public void countAnswered() {
+    unavailable.answered();
   }
 
   /** Whether more than one team has used the loop lately. */
