@@ -121,7 +121,7 @@ final class CardPayments {
     }
   }
 
-  List<String> faults(List<Run> runs, List<Scored> answers) {
+  List<String> faults(List<Run> runs, List<Scored> answers, long skew) {
     FraudOracle oracle = new FraudOracle(data, runs, answers.stream().map(Scored::swipe).toList());
     return Checker.faults(
         answers,
@@ -129,6 +129,7 @@ final class CardPayments {
             oracle.judge(
                 answer,
                 client.score(
-                    answer.swipe().request().replaying(answer.score().asOf()).withFeatures())));
+                    answer.swipe().request().replaying(answer.score().asOf()).withFeatures()),
+                skew));
   }
 }

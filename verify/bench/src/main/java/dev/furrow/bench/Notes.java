@@ -1,7 +1,9 @@
 package dev.furrow.bench;
 
+import dev.furrow.bench.oracle.ClockLead;
 import dev.furrow.bench.workload.Dataset;
 import dev.furrow.bench.workload.Definitions;
+import dev.furrow.bench.workload.LiveStream;
 import dev.furrow.bench.workload.Run;
 import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
@@ -10,9 +12,12 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -26,6 +31,7 @@ final class Notes {
   private static final String TARGET = VIEW + "@v1";
   private static final String SET_UP = "set-up";
   private static final int MAX_DRIVERS = 256;
+  private static final int TIMED_WRITES = 5;
 
   /** Every note has this event time, so each write corrects the one before, whatever the clocks. */
   private static final String TIME = "2020-01-01T00:00:00Z";
@@ -93,6 +99,33 @@ final class Notes {
       runs.addAll(runsOf(driver));
     }
     return runs;
+  }
+
+  /** Times a few writes, and keeps the one that bounds this driver's clock most closely. */
+  ClockLead measureClock() {
+    return Stream.generate(this::timeWrite)
+        .limit(TIMED_WRITES)
+        .min(Comparator.comparingLong(ClockLead::width))
+        .orElseThrow();
+  }
+
+  private ClockLead timeWrite() {
+    long sentAt = Clock.now();
+    refresh();
+    return ClockLead.ofWrite(sentAt, knownUpTo, Clock.now());
+  }
+
+  void recordClock(int driver, ClockLead lead) {
+    write("clock-" + driver, lead);
+  }
+
+  /** As each of a run's other drivers last measured it. One that never began sent nothing. */
+  List<ClockLead> clocksBeside(LiveStream own) {
+    return IntStream.range(0, own.drivers())
+        .filter(driver -> driver != own.driver())
+        .mapToObj(driver -> read("clock-" + driver, ClockLead.class))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** A time that the cluster has reached. */

@@ -5,6 +5,7 @@ import dev.furrow.bench.Notes.SetUpNote;
 import dev.furrow.bench.TroubleOptions.Stage;
 import dev.furrow.bench.TroubleOptions.Turn;
 import dev.furrow.bench.oracle.Answer;
+import dev.furrow.bench.oracle.ClockLead;
 import dev.furrow.bench.oracle.FraudOracle.Scored;
 import dev.furrow.bench.workload.Dataset;
 import dev.furrow.bench.workload.Definitions;
@@ -56,6 +57,9 @@ final class ServingBenchmark {
   private final ThreadTimes threads;
   private final @Nullable Troubles trouble;
 
+  /** Only if other drivers send events that this one's answers count. */
+  private final @Nullable ClockLead clockAtStart;
+
   ServingBenchmark(
       Options options,
       Dataset data,
@@ -72,6 +76,11 @@ final class ServingBenchmark {
     this.definitions = new Definitions(data);
     this.topology = client.topology();
     refuseAfterBrokenRun();
+    this.clockAtStart =
+        data.shape() == Shape.FRAUD && options.drivers > 1 ? notes.measureClock() : null;
+    if (clockAtStart != null) {
+      notes.recordClock(options.driver, clockAtStart);
+    }
     this.audit =
         notes
             .setUp()
@@ -237,12 +246,25 @@ final class ServingBenchmark {
     }
     List<String> faults = new ArrayList<>(Checker.faults(client, data, notes.allRuns(), answers));
     CardPayments.of(testbed, data)
-        .ifPresent(cards -> faults.addAll(cards.faults(notes.allRuns(), swipes)));
+        .ifPresent(cards -> faults.addAll(cards.faults(notes.allRuns(), swipes, skew())));
     if (trouble != null) {
       faults.addAll(trouble.faults());
     }
     faults.stream().limit(FAULTS_SHOWN).forEach(fault -> progress.say("WRONG: " + fault));
     return faults;
+  }
+
+  /** How far another driver's clock may be ahead of this one's. */
+  private long skew() {
+    if (clockAtStart == null) {
+      return 0;
+    }
+    ClockLead own = clockAtStart.spanning(notes.measureClock());
+    notes.recordClock(options.driver, own);
+    long skew = own.skewOf(notes.clocksBeside(stream));
+    progress.say(
+        "the other drivers' clocks are at most %.0f ms ahead".formatted(Clock.millis(skew)));
+    return skew;
   }
 
   private boolean backfillIsRecorded() {

@@ -98,11 +98,13 @@ public final class FraudOracle {
    * Says what is wrong with an answer, if anything.
    *
    * @param replay the same request made later, at the answer's {@code as_of} and with features
+   * @param skew how far another driver's clock, which times its payments, may be ahead of the one
+   *     that timed the answer
    */
-  public Optional<String> judge(Scored answer, Score replay) {
+  public Optional<String> judge(Scored answer, Score replay, long skew) {
     Score ofBorrower = only(replay, model.ofBorrower(), FraudModel::linked);
     return Stream.of(Party.values())
-        .flatMap(party -> valueFaults(answer, party, replay).stream())
+        .flatMap(party -> valueFaults(answer, party, replay, skew).stream())
         .findFirst()
         .or(
             () ->
@@ -117,23 +119,25 @@ public final class FraudOracle {
         .map(fault -> answer.swipe() + " as of " + Times.format(replay.asOf()) + ": " + fault);
   }
 
-  private List<String> valueFaults(Scored answer, Party party, Score replay) {
+  private List<String> valueFaults(Scored answer, Party party, Score replay, long skew) {
     long asOf = answer.score().asOf();
     long watermark = Oracle.watermarkOf(answer.score());
     Score served = only(replay, FraudModel.of(party), Feature::ref);
     Expectation expected = before(watermark, answer.swipe(), party, asOf);
-    Iterator<Event> inFlight =
-        paymentsOf(answer.swipe(), party)
-            .filter(
-                event ->
-                    event.time() >= watermark
-                        && event.time() <= Math.min(asOf, answer.receivedAt()))
-            .iterator();
+    Iterator<Event> inFlight = inFlight(answer, party, skew).iterator();
     while (inFlight.hasNext()
         && !(expected.hasCountsAndSumsOf(served) && expected.differences(served).isEmpty())) {
       expected.add(inFlight.next());
     }
     return expected.differences(served);
+  }
+
+  /** The payments that the answer may count, beyond those that it must. */
+  Stream<Event> inFlight(Scored answer, Party party, long skew) {
+    long watermark = Oracle.watermarkOf(answer.score());
+    long latest = Math.min(answer.score().asOf(), answer.receivedAt() + skew);
+    return paymentsOf(answer.swipe(), party)
+        .filter(event -> event.time() >= watermark && event.time() <= latest);
   }
 
   Expectation before(long time, Swipe swipe, Party party, long instant) {

@@ -2,6 +2,7 @@ package dev.furrow.bench.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.bench.oracle.FraudOracle.Scored;
 import dev.furrow.bench.workload.Dataset;
 import dev.furrow.bench.workload.Harrow;
 import dev.furrow.bench.workload.LiveStream;
@@ -9,6 +10,7 @@ import dev.furrow.bench.workload.Party;
 import dev.furrow.bench.workload.Run;
 import dev.furrow.bench.workload.Shape;
 import dev.furrow.bench.workload.Swipe;
+import dev.furrow.client.Score;
 import dev.furrow.core.Times;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -42,5 +44,37 @@ class FraudOracleTest {
       assertThat(ofFour.before(halfway, swipe, Party.DEVICE, halfway).row())
           .isEqualTo(ofOne.before(halfway, swipe, Party.DEVICE, halfway).row());
     }
+  }
+
+  @Test
+  void allowsAPaymentFromAfterTheReceiptOnlyWithinTheSkewAndTheInstant() {
+    FraudOracle oracle = after(4);
+    Swipe swipe = SWIPES.getFirst();
+    long end = START + 2 * Times.HOUR;
+    long paidAt =
+        oracle.inFlight(scored(swipe, end, end), Party.MERCHANT, 0).toList().getLast().time();
+    Scored early = scored(swipe, paidAt, paidAt - 50);
+
+    assertThat(oracle.inFlight(early, Party.MERCHANT, 50)).anyMatch(one -> one.time() == paidAt);
+    assertThat(oracle.inFlight(early, Party.MERCHANT, 49)).noneMatch(one -> one.time() == paidAt);
+    assertThat(oracle.inFlight(scored(swipe, paidAt - 1, paidAt), Party.MERCHANT, Times.HOUR))
+        .noneMatch(one -> one.time() == paidAt);
+  }
+
+  /** Its lag is the whole run's length. */
+  private static Scored scored(Swipe swipe, long asOf, long receivedAt) {
+    Score score = new Score("m", 1, 0.0, asOf, 7_200_000, false, "id", null, false, null);
+    return new Scored(swipe, score, receivedAt);
+  }
+
+  @Test
+  void theSkewIsTheMostThatTimedWritesLeavePossible() {
+    ClockLead behind = ClockLead.ofWrite(950, 1_000, 960);
+    ClockLead level = ClockLead.ofWrite(1_995, 2_000, 2_003);
+
+    assertThat(behind.skewOf(List.of(level))).isEqualTo(53);
+    assertThat(behind.spanning(new ClockLead(-60, -45)).skewOf(List.of(level))).isEqualTo(63);
+    assertThat(level.skewOf(List.of(behind))).isZero();
+    assertThat(level.skewOf(List.of())).isZero();
   }
 }
