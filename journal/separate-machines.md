@@ -169,8 +169,8 @@ Two more runs had other machines, and the code of `e4290461`: the earlier build 
 | New | 64% of 200 s | **Nearly every score was stale for 130 s,** until 25 s after the lost node had its primaries again. The lag stayed between 5 and 11 s. It copied no store, and none of 8,005 checked answers was wrong. |
 | The same, warm | 13% of the minute after the cut | The lag stayed between 2 and 3.3 s. Its answers were not checked. |
 
-**So there is a third cause.** Nothing was read twice, and each survivor had three idle cores, but together they read only about 300,000 events/s, the stream's own rate. In the second run, a reader's thread rested for 46 to 51% of the time
-while it was behind, and waited for the broker for 10%. `Session.round` rests when writes take over 200 ms, when a feed is full, or when the broker last reported no backlog. We did not find which of those it was.
+**So there is a third cause.** Nothing was read twice, and each survivor had three idle cores, but together they read only about 300,000 events/s, the stream's own rate. In the second run, a reader's thread was in `Session.rest` for 46 to 51% of the time
+while it was behind. We first took that for a rest that it had chosen. It was [a wait for the broker's next fetch](stream-readers.md#fetching-and-reading-by-turns).
 
 ## A lag of 20 minutes
 
@@ -267,3 +267,11 @@ Nodes on the most starved machines were taken for dead every few seconds through
 Our call for the table's lag asks every shard, and itself took 1 to 3 s, which is counted in. **So the target of 30 s is met only at the lag that scores allow, and only without ranges.** The ranged topic was not profiled.
 
 The second round held 516 core-hours. About ten starts or runs were void, most because a driver started late or was starved.
+
+## The third round's questions
+
+| Question | Why one machine can't say | Machines |
+|---|---|---|
+| Does [fetching ahead](stream-readers.md#fetching-and-reading-by-turns) cure the staleness after a power cut? | It gains 70% through a link that we slowed by hand. Only real machines show whether the link was the cause there, and what else is. | 3 of 8 cores, four drivers and a broker |
+| Does `fraud` go through the loss of one of twelve machines, at a rate that they hold? | It takes three times the cores that one has, and no earlier run was clean. | 12 of 8 cores, four drivers and a broker |
+| Do 300 nodes pass the history checker, with enough heap and a live fold? Where does a ranged topic's start go? | 96 nodes were bound by the machine. | 15 of 8 cores, the checker and a broker |

@@ -85,6 +85,29 @@ its next records. So the one behind only kept pace.
 With both, the broker sent 1.1 and 1.2 times what it received in two runs. In the one whose drivers kept time after the cut, the lag that was sampled reached 3.9 s, and was 0.2 s again within 45 s.
 A shard that returns after minutes still needs a reader that can parse its share of the topic more than twice over.
 
+## Fetching and reading by turns
+
+With that cure, one [power cut](separate-machines.md#a-power-cut) still left scores stale for 130 s. Each survivor read 150,000 events/s, just the stream's rate, with a quarter of a core.
+Its thread was in `Session.rest` half the time, so we suspected the rules by which a round rests: slow writes, a full feed, or no reported backlog. **All three guesses were wrong.**
+Of the 501 samples in `rest`, 427 were in its poll, which only runs after a round that got nothing. The reader was waiting for the broker.
+
+Kafka's consumer sends no fetch to a broker while it holds any of that broker's records. So the link idles while the reader parses, and the reader while the link works. The profile fits a cycle of 430 ms for six partitions of 1 MiB:
+210 ms to fetch them from a starved broker, at 30 MB/s; 190 to read them; and 30 of waiting for the next beat, since a fetch that outlasts a round made the topic look silent. On one machine a fetch takes a few milliseconds, so it never showed.
+
+We repeated it with a relay that gave each connection 30 MB/s. One node of 12 shards read 4 M waiting events of 97 packed bytes, on four busy cores. The link allows 309,000 a second.
+
+RESULTS
+
+| Option | Verdict |
+|---|---|
+| Larger fetches | Turned down. Both halves of the cycle grow alike. |
+| A thread that only polls | Not built. A cursor seeks and asks for positions between polls, and the consumer allows one thread. |
+| Take all of a fetch out of the consumer at once | Turned down. What it unpacks to has no bound. |
+| **Ask for the next fetch as soon as one has come that left records behind** | Chosen. `FetchAhead` finds where the batches end from their headers. The consumer drops a fetch that does not start at its position, so a step back costs only that fetch. |
+| **Start the next round at once if a late fetch shows a backlog** | Chosen. By the profile it is worth 7%; it was not timed by itself. |
+
+A reader that keeps up gets all that there is in each fetch, and so asks for none ahead.
+
 ## The cost of an event
 
 | Change | Evidence |

@@ -20,22 +20,31 @@ final class BoundedBatches extends ConcurrentLinkedQueue<CompletedFetch> {
   private final transient Unpacker unpacker;
 
   private final transient TransactionOffsets transactions;
+  private boolean hasNews;
 
   private BoundedBatches(Unpacker unpacker, TransactionOffsets transactions) {
     this.transactions = transactions;
     this.unpacker = unpacker;
   }
 
-  static void install(
+  static BoundedBatches install(
       KafkaConsumer<?, ?> consumer, Unpacker unpacker, TransactionOffsets transactions) {
+    BoundedBatches queue = new BoundedBatches(unpacker, transactions);
     Innards.set(
-        Innards.get(consumer, "delegate", "fetcher", "fetchBuffer"),
-        "completedFetches",
-        new BoundedBatches(unpacker, transactions));
+        Innards.get(consumer, "delegate", "fetcher", "fetchBuffer"), "completedFetches", queue);
+    return queue;
+  }
+
+  /** Whether a fetch has come since this was last asked. */
+  boolean takeNews() {
+    boolean had = hasNews;
+    hasNews = false;
+    return had;
   }
 
   @Override
   public boolean addAll(Collection<? extends CompletedFetch> fetches) {
+    hasNews = true;
     fetches.forEach(this::bound);
     return super.addAll(fetches);
   }

@@ -68,6 +68,11 @@ public final class Fetches extends AbstractSet<Integer> {
     answered.clear();
   }
 
+  /** For the rest of a round that has found the reader behind. */
+  void liftLimit() {
+    isLimited = false;
+  }
+
   /** Whether a broker that had records last time has yet to answer a fetch of this round. */
   public boolean awaitsLively() {
     return sentAt.keySet().stream()

@@ -21,8 +21,9 @@ import org.apache.kafka.common.Uuid;
 public final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> {
   private final PollRoom room;
   private final Metadata metadata;
+  private final FetchAhead ahead;
 
-  /** A sampler does not, since it needs a whole batch in one poll. */
+  /** A sampler does not, since it needs a whole batch in one poll, and no more than that. */
   private boolean sharesRoom;
 
   private final Fetches fetches = new Fetches(System::nanoTime);
@@ -38,7 +39,7 @@ public final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> 
     super(settings, room, room);
     this.room = room;
     fetches.install(this);
-    BoundedBatches.install(this, unpacker, transactions);
+    ahead = new FetchAhead(this, BoundedBatches.install(this, unpacker, transactions), fetches);
     BoundedChannels.install(this, "delegate", "client", "client", "selector");
     metadata = (Metadata) Innards.get(this, "delegate", "metadata");
     metadata.addClusterUpdateListener(
@@ -86,7 +87,11 @@ public final class PinnedConsumer extends KafkaConsumer<ByteBuffer, ByteBuffer> 
     fetches.limitEachTo(ReaderRoom.fetchBytes(metadata.fetch().nodes().size()));
     transactions.forgetOld();
     try {
-      return super.poll(wait);
+      ConsumerRecords<ByteBuffer, ByteBuffer> records = super.poll(wait);
+      if (sharesRoom) {
+        ahead.askIfBehind();
+      }
+      return records;
     } finally {
       // To the consumer, a shorter topic of the same name looks like a truncated one.
       requireSameTopic();

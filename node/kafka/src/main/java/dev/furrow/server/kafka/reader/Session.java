@@ -270,7 +270,10 @@ final class Session implements AutoCloseable {
 
       } while (taken == 0 && dueAt - System.nanoTime() > 0);
       if (taken > 0) {
-        dueAt = Math.min(dueAt, rounds.startAfter(System.nanoTime()));
+        // These may be from a fetch that outlasted a round, with more waiting behind it.
+        long now = System.nanoTime();
+        dueAt =
+            cursor.backlog() > Clients.POLL_RECORDS ? now : Math.min(dueAt, rounds.startAfter(now));
         cursor.endRound();
       }
     }
