@@ -7,7 +7,9 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import dev.furrow.core.backup.ArchiveSettings;
 import dev.furrow.core.backup.ArchiveUrl;
+import dev.furrow.faults.check.Checker;
 import dev.furrow.faults.history.Fact;
+import dev.furrow.faults.history.Op;
 import dev.furrow.faults.history.Recorder;
 import dev.furrow.faults.nemesis.Backups;
 import dev.furrow.faults.nemesis.Brokers;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,12 @@ record LocalRun(
 
   /** Writes the history, and leaves the nodes' data and logs beside it. */
   void record(Path history, Consumer<String> log) throws IOException {
+    record(history, List.of(), log);
+  }
+
+  /** The clients go on after the last fault until each premise is met, as the checker's own are. */
+  void record(Path history, List<Predicate<Op<?>>> premises, Consumer<String> log)
+      throws IOException {
     SmallMachine.stopOptimising();
     Path home = Files.createDirectories(dir.resolve("cluster"));
     boolean small = kinds.contains(FaultKind.FULL_DISK);
@@ -80,7 +89,7 @@ record LocalRun(
       Thread onExit = new Thread(killAll);
       Runtime.getRuntime().addShutdownHook(onExit);
       try {
-        strike(cluster, cables, brokers, history, log);
+        strike(cluster, cables, brokers, history, premises, log);
       } finally {
         killAll.run();
         Runtime.getRuntime().removeShutdownHook(onExit);
@@ -117,13 +126,20 @@ record LocalRun(
   }
 
   private void strike(
-      LocalCluster cluster, Cables cables, Brokers brokers, Path history, Consumer<String> log)
+      LocalCluster cluster,
+      Cables cables,
+      Brokers brokers,
+      Path history,
+      List<Predicate<Op<?>>> premises,
+      Consumer<String> log)
       throws IOException {
     ClientConfig config = ClientConfig.of(String.join(",", cluster.urls()), cluster.token());
     try (Recorder recorder = new Recorder(history, RUN, seed, true, intensity.wide());
         FurrowClient operator = new FurrowClient(config);
         Workload workload =
             new Workload(RUN, config, brokers.first().address(), seed, intensity, recorder)) {
+      recorder.expect(Checker.premises(true, intensity.wide()));
+      recorder.expect(premises);
       workload.startGovernance(() -> folders(cluster));
       workload.start();
       Backups backups = new Backups(cluster, dir.resolve(BACKUPS));

@@ -10,14 +10,22 @@ import dev.furrow.faults.history.Feed;
 import dev.furrow.faults.history.History;
 import dev.furrow.faults.history.Model;
 import dev.furrow.faults.history.Op;
+import dev.furrow.faults.history.Row;
 import dev.furrow.faults.history.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Ways to spoil a sound history of the wide workload, and what the checker must then say. */
+/**
+ * Ways to spoil a sound history of the wide workload, and what the checker must then say. None may
+ * count on a coincidence. One that needs a rare kind of operation names it in {@link #premises}.
+ */
 enum WideForgery {
   UNMARKED_LAG("P4.*not marked as degraded", feedScore(f -> f.put("degraded", false))),
   INTOLERABLE_LAG("P4.*accepts a lag", WideForgery::tolerateNothing),
@@ -83,7 +91,7 @@ enum WideForgery {
       "EXPORTS.*it has",
       edit(Fact.Export.class, f -> f.get("rows").forEach(row -> add(row, "since", -1)))),
   WRONG_OTHER_ENTITY("P4.*SHOP_TOTAL", misread(Feature.SHOP_TOTAL)),
-  PARTS_OF_AN_OLDER_TICK("P4.*SHOP_TOTAL", WideForgery::acceptShopsRowsEarlier),
+  PARTS_OF_AN_OLDER_TICK("P4.*SHOP_TOTAL", WideForgery::addShopsRowAtTheLastScore),
   OLD_SCORES_OF_SEVERAL_ENTITIES(
       "P4.*a newer instant", when(scoreOf(Model.SEVERAL), later(Fact.Score.class))),
   WRONG_LINK("P4.*OWNERS_TOTAL", misread(Feature.OWNERS_TOTAL)),
@@ -107,10 +115,7 @@ enum WideForgery {
   FORCE_REFUSED(
       "JUSTIFIED_REFUSALS.*forced=true",
       when(
-          op ->
-              op.fact() instanceof Fact.Move move
-                  && move.model() == Model.BATCH_FED
-                  && !op.succeeded(),
+          WideForgery::isRefusedReturn,
           op -> refusal(op, new Fact.Move(Model.BATCH_FED, true, true, Model.FED, 0, 0, 0, 0)))),
   CHANGES_NOT_LOGGED("AUDIT_LOG.*logged 0 times", wholeLog(f -> f.putArray("entries"))),
   CHANGES_LOGGED_TWICE("AUDIT_LOG.*logged 2 times", wholeLog(f -> twice(f, "entries"))),
@@ -125,15 +130,66 @@ enum WideForgery {
   final String complaint;
 
   @SuppressWarnings("ImmutableEnumChecker")
-  private final UnaryOperator<Op<?>> change;
+  private final BiFunction<History, Op<?>, Op<?>> change;
 
   WideForgery(String complaint, UnaryOperator<Op<?>> change) {
+    this(complaint, (_, op) -> change.apply(op));
+  }
+
+  WideForgery(String complaint, BiFunction<History, Op<?>, Op<?>> change) {
     this.complaint = complaint;
     this.change = change;
   }
 
+  /** What the forgeries need beyond what the checker asks of every run. */
+  static List<Predicate<Op<?>>> premises() {
+    return List.of(
+        degradedScoreOf(Feed.BEATING),
+        degradedScoreOf(Feed.LEDGER),
+        flaggedRow(true),
+        flaggedRow(false),
+        answer(Fact.Transaction.class, Fact.Transaction::aborted),
+        answer(Fact.Transaction.class, sent -> !sent.aborted() && !sent.bad().isEmpty()),
+        answer(Fact.SetRow.class, row -> !row.reasons().isEmpty()),
+        answer(
+            Fact.Move.class,
+            move -> move.rollback() && move.model() != Model.BATCH_FED && move.version() != 1),
+        answer(
+            Fact.Score.class,
+            s -> s.model() == Model.BATCH_FED && s.askedInstant() == 0 && s.version() == Model.FED),
+        answer(Fact.Score.class, s -> s.model() == Model.SEVERAL && s.askedInstant() == 0),
+        answer(Fact.Score.class, s -> s.model() == Model.BUSY && has(s, Feature.BUSY_SPREAD)),
+        answer(Fact.Export.class, export -> export.versions() && !export.rows().isEmpty()),
+        WideForgery::isRefusedReturn);
+  }
+
   History of(History sound) {
-    return new History(sound.all().stream().map(change).toList());
+    return new History(sound.all().stream().map(op -> change.apply(sound, op)).toList());
+  }
+
+  private static <F extends Fact> Predicate<Op<?>> answer(Class<F> kind, Predicate<F> fits) {
+    return op -> op.succeeded() && kind.isInstance(op.fact()) && fits.test(kind.cast(op.fact()));
+  }
+
+  private static Predicate<Op<?>> degradedScoreOf(Feed feed) {
+    return answer(Fact.FeedScore.class, score -> score.feed() == feed && score.degraded());
+  }
+
+  /** Only the rows that are built for the ledger's scores have a single feature. */
+  private static Predicate<Op<?>> flaggedRow(boolean stale) {
+    return answer(
+        Fact.Training.class,
+        set -> set.rows().stream().anyMatch(r -> r.values().size() == 1 && r.stale() == stale));
+  }
+
+  private static boolean has(Fact.Score score, Feature feature) {
+    return score.values().stream().anyMatch(one -> one.feature() == feature && one.value() != null);
+  }
+
+  private static boolean isRefusedReturn(Op<?> op) {
+    return op.fact() instanceof Fact.Move move
+        && move.model() == Model.BATCH_FED
+        && op.error() == ErrorCode.REFUSED;
   }
 
   private static UnaryOperator<Op<?>> when(Predicate<Op<?>> chosen, UnaryOperator<Op<?>> change) {
@@ -161,8 +217,7 @@ enum WideForgery {
 
   private static UnaryOperator<Op<?>> understate(Feed feed) {
     return when(
-        op -> op.fact() instanceof Fact.FeedScore score && score.feed() == feed && score.degraded(),
-        feedScore(f -> f.put("lag_ms", 4000).put("degraded", false)));
+        degradedScoreOf(feed), feedScore(f -> f.put("lag_ms", 4000).put("degraded", false)));
   }
 
   private static UnaryOperator<Op<?>> flipLastBit(Feature feature) {
@@ -246,12 +301,23 @@ enum WideForgery {
     return new Op<>(op.start(), op.end(), null, ErrorCode.REFUSED, "no", asked);
   }
 
-  /** The other entity's part then lacks the last 100 ms before the instant that its score names. */
-  private static Op<?> acceptShopsRowsEarlier(Op<?> op) {
-    Consumer<ObjectNode> edit =
-        f -> f.get("versions").forEach(one -> add(one, "accepted_at", -100 * Times.MILLISECOND));
-    boolean shops = op.fact() instanceof Fact.StoredRows rows && rows.table() == Table.SHOPS;
-    return shops ? edit(Fact.StoredRows.class, edit).apply(op) : op;
+  /** One score's part of the other entity then lacks just the instant that the score names. */
+  private static Op<?> addShopsRowAtTheLastScore(History sound, Op<?> op) {
+    if (!(op.fact() instanceof Fact.StoredRows stored) || stored.table() != Table.SHOPS) {
+      return op;
+    }
+    Fact.Score last =
+        sound.facts(Fact.Score.class).stream()
+            .filter(score -> score.model() == Model.SEVERAL)
+            .max(Comparator.comparingLong(Fact.Score::instant))
+            .orElseThrow();
+    if (stored.entity() != Feature.shopOf(last.entity())) {
+      return op;
+    }
+    List<Fact.StreamedVersion> versions = new ArrayList<>(stored.versions());
+    Row unseen = new Row(stored.entity(), last.instant(), Long.MAX_VALUE, 1L);
+    versions.add(new Fact.StreamedVersion(unseen, last.instant()));
+    return op.with(new Fact.StoredRows(Table.SHOPS, stored.entity(), versions));
   }
 
   private static Op<?> backdateLedger(Op<?> op) {

@@ -22,7 +22,7 @@ class WideWorkloadTest {
       throws IOException {
     Path file = dir.resolve("history.jsonl");
     new LocalRun(dir, 1, 1, 0, List.of(BROKER_PAUSE), 2, new Intensity(3, 0, true, false, false))
-        .record(file, System.err::println);
+        .record(file, WideForgery.premises(), System.err::println);
     History history = History.read(file);
 
     var checker = Checker.ofCopies(history);

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -56,6 +57,15 @@ public final class Checker {
     Oracle shared = new Oracle(original, true);
     List<?> premises = Oracle.premises(original);
     return copy -> Oracle.premises(copy).equals(premises) ? check(copy, shared) : check(copy);
+  }
+
+  /** What a run must have done to pass, so that it can go on until it has. */
+  public static List<Predicate<Op<?>>> premises(boolean kafka, boolean wide) {
+    List<Predicate<Op<?>>> premises = new ArrayList<>(wide ? Coverage.premises() : List.of());
+    for (String essential : essentialKinds(kafka, wide)) {
+      premises.add(op -> op.succeeded() && kind(op).equals(essential));
+    }
+    return premises;
   }
 
   private static Verdict check(History history, Oracle oracle) {
@@ -110,11 +120,35 @@ public final class Checker {
           .forEach(restore -> new RestoreCheck(history, findings, restore).run());
     }
     Map<String, Long> answered = tally(calls(history).filter(Op::succeeded).map(Checker::kind));
+    List<String> essential = essentialKinds(history.began().kafka(), history.began().wide());
+    if (!history.all(Fact.Erasure.class).isEmpty()) {
+      essential.addAll(List.of("erasure", "leaverevent", "leaverread"));
+    }
+    Availability availability = Availability.measure(history, findings);
+    essential.removeAll(answered.keySet());
+    essential.forEach(kind -> findings.add(Promise.AVAILABILITY, "no " + kind + " ever succeeded"));
+    Coverage reached = Coverage.measure(history, findings);
+    return new Verdict(
+        findings.counts.isEmpty(),
+        history.began().seed(),
+        findings.counts,
+        findings.examples,
+        tally(history.facts(Fact.Fault.class).stream().map(Fact.Fault::kind)),
+        faultsDuring(history),
+        answered,
+        tally(calls(history).map(Op::error).filter(Objects::nonNull).map(ErrorCode::code)),
+        values.valuesChecked,
+        values.reportsChecked,
+        reached,
+        availability);
+  }
+
+  private static List<String> essentialKinds(boolean kafka, boolean wide) {
     List<String> essential = new ArrayList<>(ESSENTIAL);
-    if (history.began().kafka()) {
+    if (kafka) {
       essential.add("produce");
     }
-    if (history.began().wide()) {
+    if (wide) {
       essential.addAll(
           List.of(
               "import",
@@ -136,30 +170,11 @@ public final class Checker {
               "export of versions",
               "auditlog"));
     }
-    if (history.began().wide() && history.began().kafka()) {
+    if (wide && kafka) {
       essential.addAll(
           List.of("transaction", "feastfeatures", "whole tally", "loss", "tallyrow", "gapmove"));
     }
-    if (!history.all(Fact.Erasure.class).isEmpty()) {
-      essential.addAll(List.of("erasure", "leaverevent", "leaverread"));
-    }
-    Availability availability = Availability.measure(history, findings);
-    essential.removeAll(answered.keySet());
-    essential.forEach(kind -> findings.add(Promise.AVAILABILITY, "no " + kind + " ever succeeded"));
-    Coverage reached = Coverage.measure(history, findings);
-    return new Verdict(
-        findings.counts.isEmpty(),
-        history.began().seed(),
-        findings.counts,
-        findings.examples,
-        tally(history.facts(Fact.Fault.class).stream().map(Fact.Fault::kind)),
-        faultsDuring(history),
-        answered,
-        tally(calls(history).map(Op::error).filter(Objects::nonNull).map(ErrorCode::code)),
-        values.valuesChecked,
-        values.reportsChecked,
-        reached,
-        availability);
+    return essential;
   }
 
   private static Stream<Op<?>> calls(History history) {

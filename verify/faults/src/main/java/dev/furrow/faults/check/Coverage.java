@@ -7,7 +7,9 @@ import dev.furrow.faults.history.Fact;
 import dev.furrow.faults.history.History;
 import dev.furrow.faults.history.Op;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -17,6 +19,18 @@ import java.util.function.ToLongFunction;
 public record Coverage(long summaryScans, long directReads, long settledRows, long liveFoldScans) {
   /** A node's files must first outgrow its cache. */
   private static final long ENOUGH_EVICTION = 2 * Times.MINUTE;
+
+  /** Those of a wide run. */
+  static List<Predicate<Op<?>>> premises() {
+    return List.of(
+        counted(Fact.Counters::summaryScans),
+        counted(Fact.Counters::settledRows),
+        counted(Fact.Counters::liveFoldScans));
+  }
+
+  private static Predicate<Op<?>> counted(ToLongFunction<Fact.Counters> counter) {
+    return op -> op.fact() instanceof Fact.Counters counters && counter.applyAsLong(counters) > 0;
+  }
 
   static Coverage measure(History history, Findings findings) {
     Coverage reached =

@@ -8,11 +8,15 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** Writes a history as JSON Lines, and is the one clock that orders its operations. */
 public final class Recorder implements AutoCloseable {
   private final long zeroNanos = System.nanoTime();
   private final Writer out;
+  private final List<Predicate<Op<?>>> unmet = new ArrayList<>();
 
   public Recorder(Path file, String run, long seed, boolean kafka, boolean wide)
       throws IOException {
@@ -28,11 +32,25 @@ public final class Recorder implements AutoCloseable {
   public void add(Op<?> op) {
     String line = Json.MAPPER.writeValueAsString(op);
     synchronized (out) {
+      unmet.removeIf(premise -> premise.test(op));
       try {
         out.append(line).append('\n');
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+  }
+
+  /** Asks for an operation of each of these kinds, which random traffic only usually brings. */
+  public void expect(List<Predicate<Op<?>>> premises) {
+    synchronized (out) {
+      unmet.addAll(premises);
+    }
+  }
+
+  public boolean hasAllExpected() {
+    synchronized (out) {
+      return unmet.isEmpty();
     }
   }
 

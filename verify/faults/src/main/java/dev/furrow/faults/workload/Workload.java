@@ -359,7 +359,9 @@ public final class Workload implements AutoCloseable {
     }
     // Loads and training yield to scoring, so a short run on a saturated machine may have had few.
     Waiting.until(
-        () -> roundsOfFrequent.stream().allMatch(n -> n.get() >= LEAST_ROUNDS),
+        () ->
+            roundsOfFrequent.stream().allMatch(n -> n.get() >= LEAST_ROUNDS)
+                && session.recorder.hasAllExpected(),
         Duration.ofMinutes(1));
     stopping = true;
     Futures.awaitAll(workers);
