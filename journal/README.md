@@ -135,6 +135,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [trial-of-0.4.0](trial-of-0.4.0.md) | Trying 0.4.0 as a new user |
 | Faults | [history-checker](history-checker.md) | The checker, and what it found |
 | | [flaky-bench-on-two-cores](flaky-bench-on-two-cores.md), [flaky-training-equals-serving](flaky-training-equals-serving.md), [flaky-lost-nodes](flaky-lost-nodes.md), [short-mix-on-two-cores](short-mix-on-two-cores.md) | The tests that failed on two cores |
+| | [flaky-forgeries](flaky-forgeries.md) | Tests whose premises held only usually |
 | | [large-cluster](large-cluster.md) | Three hundred nodes |
 | | [planted-bugs](planted-bugs.md) | Bugs that were planted for the checker |
 | | [twins](twins.md), [every-way-in](every-way-in.md) | Long runs of the tests of values |

@@ -28,14 +28,20 @@ class ReliefTest {
   @ValueSource(booleans = {false, true})
   void aLoopPassesOnPartOfABurstAndNothingElse(boolean ofParts) throws Exception {
     EventLoop home = (EventLoop) loops.group().iterator().next();
-    while (!crew.loopOf(1).equals(home)) {
-      Thread.sleep(20);
-    }
+    awaitASpareBeside(home);
     for (int i = 0; i < 100; i++) {
       assertThat(stayed(home, 1, ofParts)).containsOnly(true);
     }
 
+    // On a crowded machine those can have looked like work for two loops.
+    awaitASpareBeside(home);
     assertThat(stayed(home, 60, ofParts)).contains(true, false);
+  }
+
+  private void awaitASpareBeside(EventLoop home) throws InterruptedException {
+    while (!crew.loopOf(1).equals(home)) {
+      Thread.sleep(20);
+    }
   }
 
   @Test
