@@ -96,3 +96,14 @@ The fixture named 0.3.0 had been written by an early build: all its 28 commands 
 
 The second build is this one with four edits. It shows that the machinery works, but not that a later release has held back each
 of its formats. Run `furrow faults local --kinds UPGRADE` between the two real builds for that.
+
+## Programs written for 0.5.0
+
+The suite's own examples change with the product, so they can't show that an old program still works. We ran 0.5.0's against the nodes of `461acd18`.
+
+| From 0.5.0, unchanged | Result |
+|---|---|
+| The 24 guides whose examples the suite follows | 23 ran as shown. `training` differs by the new column `_unknown_entity`. |
+| The Python client with its own tests, against a new node | 363 passed. 46 were refused, each for an undeclared name beside a missing optional field. |
+
+The changelog has a step for both. Nothing else differed.
