@@ -135,6 +135,7 @@ def test_every_shape_may_be_larger_than_a_request(client: furrow.Client, shape: 
         ({"paid": 5}, "rename it to bill.paid"),
         ({"bill.paid": 1, "shop_code": 5}, "'shop_code' and not 'shop.mcc'"),
         ({"bill.paid": 1, "shop.mcc": 5, "op": "d"}, "'op' may say"),
+        ({"bill.paid": 1, "shop.mcc": 5, "action": ["insert", "DELETE"]}, "such as delete"),
         ({"bill.paid": 1, "mcc": 5}, "right one to shop.mcc"),
         ({"bill_paid": 1, "paid": 5}, "right one to bill.paid"),
         ({"bill": "{'paid': 1}", "paid": 5}, "right one to bill.paid"),

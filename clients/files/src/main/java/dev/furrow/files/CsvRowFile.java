@@ -5,9 +5,13 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.UndeclaredNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rows from delimited text, as databases export it and as spreadsheets save it. */
@@ -19,6 +23,8 @@ final class CsvRowFile extends RowFile {
   private final CsvRecords records;
   private final CsvTexts texts;
   private final boolean[] isString;
+  private final int[] unread;
+  private @Nullable CsvRecord last;
 
   CsvRowFile(InputFile file, RowReader reader, CsvOptions options) throws IOException {
     super(file, reader, options);
@@ -36,6 +42,10 @@ final class CsvRowFile extends RowFile {
         new Numerals(layout.decimalMark(file, options, binding.numbers()), layout.separator());
     records = layout.rows(file, options);
     texts = new CsvTexts(file, records, layout, binding, options, nulls);
+    unread =
+        IntStream.range(0, layout.header().size())
+            .filter(column -> binding.ignored().contains(layout.header().get(column)))
+            .toArray();
     isString = new boolean[columns.length];
     for (int i = 0; i < columns.length; i++) {
       isString[i] = isString(columns[i].cell());
@@ -50,6 +60,7 @@ final class CsvRowFile extends RowFile {
     }
     records.requireNoHiddenRows(record);
     layout.requireWidth(record);
+    last = record;
     reader.begin();
     fillFromPartition();
     for (int i = 0; i < columns.length; i++) {
@@ -97,6 +108,20 @@ final class CsvRowFile extends RowFile {
   @Override
   public List<String> ignoredColumns() {
     return binding.ignored();
+  }
+
+  @Override
+  public Collection<String> undeclaredInRow() {
+    Collection<String> names = super.undeclaredInRow();
+    for (int column : unread) {
+      if (last != null
+          && column < last.getFieldCount()
+          && UndeclaredNames.sayingDelete(layout.header().get(column), last.getField(column))
+              instanceof String sign) {
+        names = Stream.concat(names.stream(), Stream.of(sign)).toList();
+      }
+    }
+    return names;
   }
 
   @Override

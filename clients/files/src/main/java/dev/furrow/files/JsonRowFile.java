@@ -108,7 +108,7 @@ final class JsonRowFile extends RowFile {
   public Collection<String> undeclaredInRow() {
     return unreadFolders.isEmpty()
         ? rows.undeclaredInRow()
-        : Stream.concat(rows.undeclaredInRow().stream(), unreadFolders.stream()).toList();
+        : Stream.concat(rows.undeclaredInRow().stream(), undeclaredInFolders().stream()).toList();
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -53,6 +54,7 @@ final class ParquetRowFile extends RowFile {
       for (int column = 0; column < header.size(); column++) {
         if (binding.ignored().contains(source.names().get(column))) {
           noteOperations(source.names().get(column), header.get(column).type());
+          noteWordsOfDeletion(duck, relation, source.names().get(column), header.get(column));
         }
       }
       columns =
@@ -131,6 +133,32 @@ final class ParquetRowFile extends RowFile {
                 type.endsWith(")")
                     && Pattern.compile("[( ]\"?" + name + "\"? ").matcher(type).find())
         .forEach(name -> operations.add(column + "." + name));
+  }
+
+  /** It reads the column once more, unless the table's {@code ignore} lists it. */
+  private void noteWordsOfDeletion(Duck duck, String relation, String name, Duck.Column column) {
+    if (!column.type().equals("VARCHAR")
+        || reader.cell(RowReader.DELETED) == null
+        || reader.schema().ignoredNames().contains(name)) {
+      return;
+    }
+    List<String> words = UndeclaredNames.WORDS_OF_DELETION;
+    String rows =
+        "(SELECT 1 FROM %s WHERE strlen(%s) < 8 AND lower(%2$s) IN (%s) LIMIT 1)"
+            .formatted(
+                relation,
+                Duck.identifier(column.name()),
+                words.stream().map(Duck::literal).collect(joining(", ")));
+    try {
+      if (duck.count(rows) > 0) {
+        operations.add(
+            Objects.requireNonNull(UndeclaredNames.sayingDelete(name, words.getFirst())));
+      }
+    } catch (FurrowException e) {
+      throw FurrowException.badInput(
+          "the column %s may mark deletions, and can't be read: %s. If it does not, list it under `ignore` in the definition"
+              .formatted(name, e.getMessage()));
+    }
   }
 
   @Override

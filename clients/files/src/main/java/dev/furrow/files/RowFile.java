@@ -127,18 +127,32 @@ public abstract sealed class RowFile implements AutoCloseable
   /** The columns so far that the table does not declare. */
   public abstract Collection<String> ignoredColumns();
 
-  /** The last row's names that are not read, with its folders'. Only in JSON do they change. */
+  /**
+   * The last row's names that are not read, with its folders'. Parquet's are those of the whole
+   * file.
+   */
   public Collection<String> undeclaredInRow() {
     if (undeclared == null) {
       undeclared =
-          Stream.of(ignoredColumns(), unreadFolders, operationsWithin())
+          Stream.of(ignoredColumns(), undeclaredInFolders(), operationsWithin())
               .flatMap(Collection::stream)
               .toList();
     }
     return undeclared;
   }
 
-  /** The paths to the {@link UndeclaredNames#OPERATIONS} inside columns that are not read. */
+  final List<String> undeclaredInFolders() {
+    List<String> names = new ArrayList<>(unreadFolders);
+    for (String name : unreadFolders) {
+      if (file.partition().get(name) instanceof String value
+          && UndeclaredNames.sayingDelete(name, value) instanceof String sign) {
+        names.add(sign);
+      }
+    }
+    return names;
+  }
+
+  /** What else may mark a deletion in the columns that are not read, besides their names. */
   List<String> operationsWithin() {
     return List.of();
   }

@@ -40,6 +40,7 @@ final class LoadWrite implements RequiresDistributionAndOrdering, BatchWrite {
   private final LoadRequest request;
   private final StructType columns;
   private final byte[] schema;
+  private final byte[] omissible;
   private final List<NamedReference> identity;
   private long loadId;
 
@@ -52,11 +53,11 @@ final class LoadWrite implements RequiresDistributionAndOrdering, BatchWrite {
       table = client.get("/v1/tables/" + Request.escape(settings.target()));
     }
     schema = Json.bytes(table.get("schema"));
+    omissible = Json.bytes(table.get("omissible"));
     // Fails here, before any task runs, if the columns don't fit.
     var converter =
         new RowConverter(Json.read(schema, TableSchema.class), settings.isImport(), columns);
-    converter.requireNoDoubtfulColumn(
-        Json.MAPPER.treeToValue(table.get("omissible"), Omissible.class));
+    converter.requireNoDoubtfulColumn(Json.read(omissible, Omissible.class));
     if (!converter.ignoredColumns().isEmpty()) {
       LOG.warn(
           "Ignored, since {} does not declare them: {}",
@@ -91,7 +92,7 @@ final class LoadWrite implements RequiresDistributionAndOrdering, BatchWrite {
   public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
     try (FurrowClient client = settings.connect()) {
       loadId = client.begin(request).id();
-      return new TaskWriter.Factory(settings, loadId, schema, columns);
+      return new TaskWriter.Factory(settings, loadId, schema, omissible, columns);
     }
   }
 

@@ -30,6 +30,7 @@ import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.unsafe.types.UTF8String;
 
 /** Reads Spark's rows by the same rules as files and JSON. */
 final class RowConverter {
@@ -118,13 +119,34 @@ final class RowConverter {
     return ignored;
   }
 
-  /** Throws BAD_INPUT if a column that is not read may carry the rows' meaning. */
+  /**
+   * Throws BAD_INPUT if a column that is not read may carry the rows' meaning. From then on, so
+   * does {@link #convert} for a row in which one says so.
+   */
   void requireNoDoubtfulColumn(Omissible omissible) {
     List<String> names = new ArrayList<>(ignored);
     ignored.forEach(name -> findOperations(name, frame.apply(name).dataType(), names));
     BitSet leftOut = new BitSet();
     absent.forEach(leftOut::set);
-    new UndeclaredNames(reader.schema(), omissible, field -> "").check(names, leftOut);
+    var undeclared = new UndeclaredNames(reader.schema(), omissible, field -> "");
+    undeclared.check(names, leftOut);
+    for (String name : ignored) {
+      int index = frame.fieldIndex(name);
+      if (frame.apply(name).dataType().typeName().equals("string")) {
+        columns.add(
+            new Column(index, row -> refuseWord(undeclared, name, row.getUTF8String(index))));
+      }
+    }
+  }
+
+  /** It comes after the declared columns, so the reader knows of a deletion by then. */
+  private void refuseWord(UndeclaredNames undeclared, String name, UTF8String text) {
+    if (text.numBytes() > 0
+        && UndeclaredNames.maySayDelete(text.numBytes(), text.getByte(0))
+        && !reader.isDeletion()) {
+      String sign = UndeclaredNames.sayingDelete(name, text.toString());
+      undeclared.check(Stream.ofNullable(sign).toList(), new BitSet());
+    }
   }
 
   private static void findOperations(String path, DataType type, List<String> found) {

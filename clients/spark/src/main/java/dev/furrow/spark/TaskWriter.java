@@ -4,6 +4,7 @@ import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
 import dev.furrow.core.Json;
+import dev.furrow.core.rows.Omissible;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
 import java.io.IOException;
@@ -24,7 +25,8 @@ import org.apache.spark.sql.types.StructType;
 final class TaskWriter implements DataWriter<InternalRow> {
   private static final int CHUNK_BYTES = 4 << 20;
 
-  record Factory(Settings settings, long loadId, byte[] schema, StructType columns)
+  record Factory(
+      Settings settings, long loadId, byte[] schema, byte[] omissible, StructType columns)
       implements DataWriterFactory {
     @Override
     public DataWriter<InternalRow> createWriter(int partitionId, long taskId) {
@@ -47,6 +49,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     this.job = job;
     table = Json.read(job.schema(), TableSchema.class);
     converter = new RowConverter(table, job.settings().isImport(), job.columns());
+    converter.requireNoDoubtfulColumn(Json.read(job.omissible(), Omissible.class));
     batch = RowBatch.builder(table);
   }
 

@@ -122,6 +122,9 @@ class SparkWriterTest {
                                 "2026-03-01",
                                 "2026-03-02"))
                     .hasStackTraceContaining("op' may say that a row is deleted"));
+    Dataset<Row> worded = rows.selectExpr("*", "'DELETE' AS action");
+    assertThatThrownBy(() -> write(worded, "2026-03-01", "2026-03-02"))
+        .hasStackTraceContaining("'action' (with a value such as delete) may say");
   }
 
   @Test
@@ -172,11 +175,13 @@ class SparkWriterTest {
     Settings settings =
         new Settings(Map.of("url", String.join(",", cluster.urls()), "token", cluster.token()));
     byte[] schema = Json.bytes(client.get("/v1/tables/bureau@v1").get("schema"));
+    byte[] omissible = Json.bytes(client.get("/v1/tables/bureau@v1").get("omissible"));
     StructType columns =
         StructType.fromDDL("borrower long, debt double, band string, at timestamp");
     UTF8String band = UTF8String.fromString("A".repeat(1_000));
 
-    try (var writer = new TaskWriter.Factory(settings, id, schema, columns).createWriter(0, 0)) {
+    try (var writer =
+        new TaskWriter.Factory(settings, id, schema, omissible, columns).createWriter(0, 0)) {
       // Several chunks of them.
       for (long borrower = 0; borrower < 15_000; borrower++) {
         writer.write(new GenericInternalRow(new Object[] {borrower, 1.0, band, day.from()}));

@@ -204,10 +204,22 @@ public final class JsonRows {
         noteUndeclared(names.get(column));
       }
     }
+    int[] unread =
+        IntStream.range(0, indexes.length).filter(column -> indexes[column] < 0).toArray();
+    int byName = undeclaredInRow.size();
     RowBatch.Builder rows = RowBatch.builder(reader.schema());
     try {
       for (int row = 0; row < columns.size(); row++) {
         reader.begin();
+        while (undeclaredInRow.size() > byName) {
+          undeclaredInRow.remove(undeclaredInRow.size() - 1);
+        }
+        for (int column : unread) {
+          String word = columns.wordAt(column, row);
+          if (word != null) {
+            noteText(names.get(column), word);
+          }
+        }
         for (int column : declared) {
           columns.put(column, row, cells[indexes[column]]);
         }

@@ -41,7 +41,7 @@ public final class UndeclaredNames {
           "(?i)(?:^|[^a-z0-9])(?:op|operation|dml)(?:_?type|_?code)?$|change_?type$|_change_oper$|^cdc_?(?:op|operation|action)$|^tombstone$|^is_?delete$|\\$(?:operation|action)$|deleted");
 
   /** What tools send as a row's operation, under a name such as `type`, `action` or `eventName`. */
-  private static final List<String> WORDS_OF_DELETION =
+  public static final List<String> WORDS_OF_DELETION =
       List.of("delete", "deleted", "remove", "removed");
 
   private static final String SAYS_DELETE = " (with a value such as delete)";
@@ -92,7 +92,11 @@ public final class UndeclaredNames {
 
   /** What a reader reports besides the name, if its text may say that the row is deleted. */
   public static @Nullable String sayingDelete(String name, String text) {
-    return WORDS_OF_DELETION.stream().anyMatch(text::equalsIgnoreCase) ? name + SAYS_DELETE : null;
+    return !text.isEmpty()
+            && maySayDelete(text.length(), text.charAt(0))
+            && WORDS_OF_DELETION.stream().anyMatch(text::equalsIgnoreCase)
+        ? name + SAYS_DELETE
+        : null;
   }
 
   private static String bare(String name) {

@@ -7,6 +7,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
 import dev.furrow.core.rows.ColumnValues;
 import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.UndeclaredNames;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.BufferUnderflowException;
@@ -22,8 +23,11 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.apache.arrow.flatbuf.Buffer;
 import org.apache.arrow.flatbuf.Date;
 import org.apache.arrow.flatbuf.DateUnit;
@@ -61,6 +65,10 @@ public final class ArrowBody implements ColumnValues {
   private final ByteBuffer stream;
   private final List<String> names = new ArrayList<>();
   private final List<Transfer> transfers = new ArrayList<>();
+
+  /** By column, for those of texts. */
+  private final Map<Integer, IntFunction<@Nullable String>> words = new HashMap<>();
+
   private final CharsetDecoder utf8 = UTF_8.newDecoder();
   private final RecordBatch batch = new RecordBatch();
   private final ByteBuffer body;
@@ -154,6 +162,10 @@ public final class ArrowBody implements ColumnValues {
       throw FurrowException.badInput(
           "the column '%.100s' must be int64, float64, decimal128, bool, string, date32, timestamp or null, without a dictionary"
               .formatted(names.getLast()));
+    }
+    if (hasNulls) {
+      words.computeIfPresent(
+          transfers.size(), (_, word) -> row -> isSet(validity, row) ? word.apply(row) : null);
     }
     return !hasNulls
         ? value
@@ -267,6 +279,15 @@ public final class ArrowBody implements ColumnValues {
     if (textBytes > body.capacity()) {
       throw damaged();
     }
+    ByteBuffer whole = bytes.duplicate();
+    words.put(
+        transfers.size(),
+        row -> {
+          int length = offsets.get(row + 1) - offsets.get(row);
+          return length > 0 && UndeclaredNames.maySayDelete(length, whole.get(offsets.get(row)))
+              ? UTF_8.decode(whole.slice(offsets.get(row), length)).toString()
+              : null;
+        });
     return (row, to) -> {
       bytes.limit(offsets.get(row + 1)).position(offsets.get(row));
       if (bytes.remaining() <= RowReader.MAX_TEXT_BYTES && isAscii(bytes)) {
@@ -310,6 +331,11 @@ public final class ArrowBody implements ColumnValues {
   @Override
   public int size() {
     return size;
+  }
+
+  @Override
+  public @Nullable String wordAt(int column, int row) {
+    return words.get(column) instanceof IntFunction<@Nullable String> word ? word.apply(row) : null;
   }
 
   @Override

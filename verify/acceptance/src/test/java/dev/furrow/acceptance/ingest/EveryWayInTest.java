@@ -324,9 +324,7 @@ class EveryWayInTest {
           table("names", way, "optional: [loan], ignore: [trace, op_type], fields: {loan: long}");
       for (var expected : outcomes.entrySet()) {
         boolean isNested = expected.getKey().containsKey("meta");
-        // A table's columns go by their names alone.
-        boolean isByValue = expected.getKey().containsKey("action");
-        if ((isNested || isByValue) && way.isFlat() && way != Way.PUSH) {
+        if (isNested && way.isFlat() && way != Way.PUSH) {
           continue;
         }
         long key = ++lastKey;
