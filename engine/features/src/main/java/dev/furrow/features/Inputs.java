@@ -115,6 +115,9 @@ public record Inputs(RowBatch rows, int row, Gathered gathered) {
 
   /** Copies the inputs to their places among the values. */
   void copyTo(Values values, List<Field> fields, int[] indexes) {
+    if (rows.isRetraction(row)) {
+      throw FurrowException.gone("an input is a key that has been erased");
+    }
     for (int field = 0; field < indexes.length; field++) {
       FieldType type = fields.get(field).type();
       if (field >= rows.fieldCount() || rows.isNull(field, row)) {

@@ -110,6 +110,7 @@ class NamedKeysTest {
       CLUSTER.cli().text("training-set", labels, "--model", "both", "--version", 1, "--out", built);
       assertThat(Files.readAllLines(built).get(1)).endsWith("true,false");
       assertThat(Files.readAllLines(built).get(2)).contains(",60,");
+      assertAnErasedNumberTakesOnlyItsOwnRow(row);
       assertThat(client.send(Request.get("/v1/decisions/" + decision)).status()).isEqualTo(410);
       assertThat(client.get("/v1/decisions/" + innocent).toString())
           .contains("\"reproduced\":true");
@@ -131,6 +132,17 @@ class NamedKeysTest {
       assertThat(history().toString()).doesNotContain("annq7x");
       assertThat(StoredFiles.withAny(List.of("annq7x"), CLUSTER)).isEmpty();
     }
+  }
+
+  private static void assertAnErasedNumberTakesOnlyItsOwnRow(String row) throws IOException {
+    String lines = "shop,borrower,event_time\n" + row.formatted("(erased)") + row.formatted(21);
+    Path labels = CLUSTER.cli().write("numbers.csv", lines);
+    Path built = labels.resolveSibling("counted.csv");
+    CLUSTER
+        .cli()
+        .text("training-set", labels, "--model", "counted", "--version", 1, "--out", built);
+    assertThat(Files.readAllLines(built).get(1)).doesNotContain(",60,").endsWith("true,false");
+    assertThat(Files.readAllLines(built).get(2)).contains(",60,42,").endsWith("false,false");
   }
 
   private String decide(String borrower) {

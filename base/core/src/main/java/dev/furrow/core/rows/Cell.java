@@ -2,6 +2,7 @@ package dev.furrow.core.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.furrow.core.Entities;
 import dev.furrow.core.FurrowException;
 import java.math.BigDecimal;
 import java.nio.CharBuffer;
@@ -24,6 +25,7 @@ public final class Cell {
   private final String name;
   private final Converter converter;
   private byte[] scratch = new byte[32];
+  private @Nullable Runnable onErased;
 
   /** Set where a table uses one column twice, say as its entity and its id. */
   private final @Nullable Cell twin;
@@ -63,6 +65,11 @@ public final class Cell {
     return converter instanceof Converter.Real;
   }
 
+  /** Has it take {@link Entities#ERASED}, though that is no value of its type. */
+  void takeErased(Runnable action) {
+    onErased = action;
+  }
+
   Cell named(String other) {
     return new Cell(other, converter, twin);
   }
@@ -82,7 +89,10 @@ public final class Cell {
     try {
       converter.text(text, offset, length);
     } catch (FurrowException e) {
-      throw refusal(e.getMessage());
+      if (onErased == null || !new String(text, offset, length, UTF_8).equals(Entities.ERASED)) {
+        throw refusal(e.getMessage());
+      }
+      onErased.run();
     }
     if (twin != null) {
       twin.utf8(text, offset, length);

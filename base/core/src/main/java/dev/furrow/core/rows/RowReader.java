@@ -111,7 +111,10 @@ public final class RowReader {
     IDENTITY,
     /** The same without the time, which is enough to name a change feed's row. */
     TIMELESS,
-    /** All but those that mark a deletion, which mean nothing in a label. */
+    /**
+     * All but those that mark a deletion, which mean nothing in a label. One with an erased key in
+     * place of a number becomes a retraction, and so is gone.
+     */
     UNFLAGGED,
     ALL
   }
@@ -159,6 +162,9 @@ public final class RowReader {
               ? new Converter.Key(row.texts[index], EntityKey.MAX_BYTES, row.present, index)
               : converter(field, index));
       fieldsByName.put(field.name(), index);
+      if (scope == Scope.UNFLAGGED) {
+        requireNonNull(cells.get(field.name())).takeErased(() -> row.retraction = true);
+      }
     }
     if (takesFlags()) {
       addFlags();

@@ -53,7 +53,7 @@ final class Holdout {
     RowChecks.eachRow(
         rows,
         row -> {
-          if (label >= 0 && rows.isNull(label, row)) {
+          if (label >= 0 && rows.isNull(label, row) && !rows.isRetraction(row)) {
             throw RowChecks.inField(LABEL, "every row of a holdout needs one");
           }
         });
@@ -174,7 +174,7 @@ final class Holdout {
           copy.set(i, rows.value(fields[i], row));
         }
       }
-      piece.add(copy);
+      piece.add(rows.isRetraction(row) ? copy.retract() : copy);
     }
     return piece.build();
   }
