@@ -39,6 +39,9 @@ One run with the real connector, on three nodes of a busy machine, fed a source 
 | A second snapshot that lacked a third of the rows | 14 s |
 | A `TRUNCATE` of 180,000 rows | 7 s |
 
+A reset first voided all earlier changes at once. The checker then saw seven sums with a row at both its old and its new time, while a backlog with a snapshot in it was read: the change that moved the row was void. That backlog now applies until the snapshot has brought the row.
+A change that is logged after the snapshot's row still leaves such a moment. Only marking the table from the first instant of each reset would end that, and a snapshot's rows can arrive before its notification.
+
 The sweep waits for the snapshot's end, so that a row which stays is never away. The model test found that a view still flickered: a row of the snapshot hid a rival of the same time that had not been sent again yet. Now only the sweep ends a view's rows.
 
 ## Batches

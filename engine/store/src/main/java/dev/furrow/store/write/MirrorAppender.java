@@ -10,6 +10,7 @@ import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.NulledKeys;
+import dev.furrow.store.ResetProgress;
 import dev.furrow.store.block.RowId;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.read.EventFinder;
@@ -115,7 +116,23 @@ final class MirrorAppender {
       sweep(row, here, requireNonNull(reset));
     } else if (reset == null || !rows.stamp(row).precedes(reset)) {
       change(row, here, reset);
+    } else if (isBacklogOf(reset, row, here)) {
+      change(row, here, null);
     }
+  }
+
+  /**
+   * Whether it is a change on the way to a snapshot that has yet to bring its row. Without it, a
+   * row that it moves would count twice until the sweep.
+   */
+  private boolean isBacklogOf(ChangeStamp reset, int row, Rivalry here) {
+    ResetProgress progress = resets.of(table.id());
+    return !reset.isLogged()
+        && progress.isPending()
+        && !progress.isDueForSweep()
+        && rows.stamp(row).partition() != ChangeStamp.OUT_OF_TURN
+        && !(here.standings.get(RowId.of(rows, row)) instanceof Standing last
+            && !last.stamp().precedes(reset));
   }
 
   private void change(int row, Rivalry here, @Nullable ChangeStamp reset) {

@@ -61,6 +61,28 @@ class MirrorRulesTest {
   }
 
   @Test
+  void aChangeThatIsReadAfterALaterSnapshotsStartStillMovesItsRow() {
+    ModelDatabase database =
+        new ModelDatabase(
+            topic, ModelDatabase.Dialect.POSTGRESQL, false, false, node::now, new ArrayList<>());
+    node.follow(database::lastSnapshot, database::lastHeartbeat);
+    node.define(source(MIRROR));
+    Payment first = new Payment(1, 7L, LAST_WEEK, 100);
+    database.change(null, first);
+    database.snapshot(false, () -> node.pass(Times.MILLISECOND));
+    node.read(10);
+    node.pass(Times.SECOND);
+    database.change(first, new Payment(1, 7L, LAST_WEEK + Times.DAY, 100));
+    node.pass(Times.SECOND);
+    database.snapshot(false, () -> node.pass(Times.MILLISECOND));
+
+    node.read(0);
+    node.read(10);
+
+    assertThat(node.values(TOTAL, 7, node.now(), node.now()).boxed(0)).isEqualTo(100L);
+  }
+
+  @Test
   void itTakesNoPatchAndNeverGoesBackToAnotherFormatOrTopic() {
     node.define(source(MIRROR));
 
