@@ -1,5 +1,6 @@
 package dev.furrow.catalog;
 
+import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FieldType;
@@ -8,6 +9,7 @@ import dev.furrow.core.Level;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Where tables may name erased entities other than their own. */
 public final class KeyFields {
@@ -25,13 +27,25 @@ public final class KeyFields {
   /** A flattened feed looks its ids up as it stores rows, so copies must not lose them apart. */
   private static List<KeyField> among(Table table, Set<String> types) {
     List<KeyField> found = KeyField.among(table.schema().fields(), types);
-    if (table.schema().idColumn() instanceof String id
-        && types.contains(id)
-        && !table.schema().keyColumns().contains(id)
-        && !table.hasFixedEntity()) {
-      found.add(new KeyField(KeyField.ID, FieldType.STRING, id));
+    if (otherId(table) instanceof String id && types.contains(id) && !table.hasFixedEntity()) {
+      int index = table.schema().hasIds() ? KeyField.ID : KeyField.VIEW_ID;
+      found.add(new KeyField(index, FieldType.STRING, id));
     }
     return found;
+  }
+
+  /** Whether a table's ids are keys of a type, and can't be purged while it is a flattened feed. */
+  public static boolean keepsIds(Table table, String entityType) {
+    return table.hasFixedEntity() && entityType.equals(otherId(table));
+  }
+
+  /** The column of a table's ids, unless that is its entity's. */
+  private static @Nullable String otherId(Table table) {
+    String id =
+        !table.schema().hasIds() && table.connector() instanceof Connector connector
+            ? connector.viewId()
+            : table.schema().idColumn();
+    return id == null || table.schema().keyColumns().contains(id) ? null : id;
   }
 
   /**

@@ -16,8 +16,13 @@ public record KeyField(int index, FieldType type, String entityType) {
   /** The index of a source's id, whose values are given as texts. */
   public static final int ID = -1;
 
+  /**
+   * That of a mirrored view's id. Only its stamps have it, so the view's rows keep their values.
+   */
+  public static final int VIEW_ID = -2;
+
   public boolean isId() {
-    return index == ID;
+    return index < 0;
   }
 
   /** Those among a table's fields that name one of some types. */

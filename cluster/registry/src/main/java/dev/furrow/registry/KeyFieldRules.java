@@ -64,6 +64,9 @@ final class KeyFieldRules {
     for (Table table : deliberation.catalog.tables()) {
       KeyFields.of(deliberation.catalog, table.id())
           .forEach(field -> types.add(field.entityType()));
+      deliberation.catalog.erasures().entityTypes().stream()
+          .filter(type -> KeyFields.keepsIds(table, type))
+          .forEach(types::add);
       if (table.kafka() != null) {
         types.addAll(table.schema().keyColumns());
       }

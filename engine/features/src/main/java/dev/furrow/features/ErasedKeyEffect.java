@@ -2,6 +2,7 @@ package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.views.Window;
+import dev.furrow.core.KeyField;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.Block;
@@ -96,8 +97,19 @@ record ErasedKeyEffect(StoreReader reader, Values values, Modes modes) {
     }
   }
 
+  /**
+   * Whether a mirrored view may have missed a change of a row from some event time on. It hears no
+   * more of a row whose id is an erased key.
+   */
+  boolean lacksChanges(int tableId, long from, Read read, Sight sight) {
+    return usesOf(tableId, read).stream().anyMatch(use -> use.field() == KeyField.VIEW_ID)
+        && lackingFor(sight, find(tableId, new TimeRange(from, read.time() + 1), read))
+                .newestIn(KeyField.VIEW_ID)
+            != Times.BEGINNING;
+  }
+
   private static NulledKeys goneFor(Sight sight, NulledKeys all, Read read) {
-    return all.between(sight.acceptedBy(), read.store().purgeMark().begun());
+    return all.goneFor(sight.acceptedBy(), read.store().purgeMark().begun());
   }
 
   /** A simulated import's rows may have arrived without the key at any time up to the snapshot. */

@@ -39,7 +39,7 @@ final class KeyReaders {
       int tableId = feature.view().tableId();
       for (int field : fields.computeIfAbsent(tableId, _ -> fieldsOf(catalog, tableId))) {
         TableSchema schema = catalog.table(tableId).schema();
-        if (field == KeyField.ID || feature.reads(schema.fields().get(field).name(), schema)) {
+        if (field < 0 || feature.reads(schema.fields().get(field).name(), schema)) {
           byTable
               .computeIfAbsent(tableId, _ -> new ArrayList<>())
               .add(new Use(subject.index(), field, subject.window()));
@@ -50,7 +50,8 @@ final class KeyReaders {
 
   private int[] fieldsOf(Catalog catalog, int tableId) {
     return doubtsAll && catalog.findTable(tableId) != null
-        ? IntStream.range(KeyField.ID, catalog.table(tableId).schema().fields().size()).toArray()
+        ? IntStream.range(KeyField.VIEW_ID, catalog.table(tableId).schema().fields().size())
+            .toArray()
         : KeyFields.of(catalog, tableId).stream().mapToInt(KeyField::index).toArray();
   }
 

@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import dev.furrow.core.Times;
 import dev.furrow.features.legacy.UpgradeRules;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
@@ -48,6 +49,12 @@ record StoredValues(StoreReader reader, Values values, Modes modes) {
       for (int i = 0; values.hasTimes() && i < lookup.indexes().length; i++) {
         values.setTimes(lookup.indexes()[i], eventTime, found.acceptedAt(row));
       }
+    }
+    if (reader.keepsNulledKeys(read.store())) {
+      long from = found == null ? Times.BEGINNING : found.block().time(found.from());
+      isInDoubt |=
+          new ErasedKeyEffect(reader, values, modes)
+              .lacksChanges(lookup.tableId(), from, read, sight);
     }
     if (isInDoubt || (!isExpired && rules.doubts(found, lookup.tableId(), read, reader, sight))) {
       values.markDegraded(lookup.indexes());

@@ -42,6 +42,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -158,6 +159,35 @@ class NamedKeysTwinTest {
     assertThat(refusals).isPositive();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aBatchTakesOnlyTheInstantsThatHaveSeenIt(LoadState.Kind kind) {
+    purging = new Shard(folder);
+    purging.define(
+        """
+        sources: [{name: draws, entity: borrower, id: id, %1$s}, {name: visits, entity: shop, id: borrower, %1$s, fields: {amount: long}}]
+        views: [{name: seen, version: 1, team: cards, source: visits, features: {total: {agg: sum, of: amount, window: 5d}}}]"""
+            .formatted(
+                "team: cards, time: at, feed: stream, watermark: caught_up, complete_from: 2026-01-01T00:00:00Z"));
+    purging.stream("visits", json(List.of(new Sale(0, START - MINUTE, 5, 1)), "borrower"));
+    String erased = json(List.of(new Sale(0, START - 2 * DAY, 70, FIRST_KEY)), "borrower");
+    boolean isImport = kind == LoadState.Kind.IMPORT;
+    TimeRange range =
+        kind == LoadState.Kind.PATCH ? TimeRange.ALL : new TimeRange(START - 3 * DAY, START - DAY);
+    long load = purging.seal("visits", kind, range, isImport ? Duration.ZERO : null, erased);
+    long pending = purging.now();
+    purging.erase("borrower", FIRST_KEY);
+    long published = purging.publishLoad(load);
+    noteKeys(purging, "visits", () -> {});
+    purging.beginPurge(Map.of());
+    purging.purge(_ -> null, purging::summarise);
+
+    assertThat(ask(purging, purging.evaluator, new Question("seen@v1:total", 0, pending)))
+        .isEqualTo(isImport ? GONE : List.of("5", "degraded: false"));
+    assertThat(ask(purging, purging.evaluator, new Question("seen@v1:total", 0, published)))
+        .isEqualTo(GONE);
+  }
+
   /** Each has a time of its own. The first shop has most. */
   private List<Sale> newSales(int count, long age) {
     List<Sale> added = new ArrayList<>();
@@ -219,23 +249,24 @@ class NamedKeysTwinTest {
         sales.stream().filter(sale -> erasedAt.containsKey(sale.borrower)).max(BY_TIME).stream()
             .toList();
     for (String table : List.of("sales", "last@v1", "visits")) {
-      each(
-          shard -> {
-            int id = shard.catalog().table(table).id();
-            var search =
-                new KeySearch(id, KeyFields.of(shard.catalog(), id), shard.now(), shard.now(), 0);
-            RowBatch.Builder notes = RowBatch.builder(NulledKey.SCHEMA);
-            shard
-                .store
-                .search(search, HashRange.ALL)
-                .finds()
-                .forEach(find -> notes.add(find.note().toRow(find.entity())));
-            // As a mirror does when it serves an older row again.
-            shard.stream(table, json(copied, table.equals("last@v1") ? "buyer" : "borrower"));
-            shard.write(ShardWrite.streamed(NulledKey.SCHEMA.id(), notes.build(), List.of()));
-          });
+      String again = json(copied, table.equals("last@v1") ? "buyer" : "borrower");
+      // As a mirror does when it serves an older row again.
+      each(shard -> noteKeys(shard, table, () -> shard.stream(table, again)));
     }
     loseKeys(sales);
+  }
+
+  private static void noteKeys(Shard shard, String table, Runnable afterTheSearch) {
+    int id = shard.catalog().table(table).id();
+    var search = new KeySearch(id, KeyFields.of(shard.catalog(), id), shard.now(), shard.now(), 0);
+    RowBatch.Builder notes = RowBatch.builder(NulledKey.SCHEMA);
+    shard
+        .store
+        .search(search, HashRange.ALL)
+        .finds()
+        .forEach(find -> notes.add(find.note().toRow(find.entity())));
+    afterTheSearch.run();
+    shard.write(ShardWrite.streamed(NulledKey.SCHEMA.id(), notes.build(), List.of()));
   }
 
   private void compare() {

@@ -2,6 +2,7 @@ package dev.furrow.store;
 
 import dev.furrow.core.ErasedKeys;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.KeyField;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.NulledKey;
 import dev.furrow.store.block.Columns;
@@ -34,6 +35,11 @@ public record NulledKeys(ErasedKeys keys, List<Noted> notes) {
   public NulledKeys between(long after, long by) {
     return only(
         note -> note.key.changesStoredRows() && note.acceptedAt > after && note.acceptedAt <= by);
+  }
+
+  /** Those that a read as of an instant needs, and that a purge which has begun takes. */
+  public NulledKeys goneFor(long asOf, long purgeBegun) {
+    return between(asOf, purgeBegun).only(note -> note.key.seenFrom() <= asOf);
   }
 
   /** The last event time of one for a field, or {@link Times#BEGINNING}. */
@@ -69,12 +75,26 @@ public record NulledKeys(ErasedKeys keys, List<Noted> notes) {
     return hasChanged;
   }
 
+  /**
+   * Whether a mirrored view's rows of a time lose their links to their ids. A number can be worked
+   * out from its link, and nothing tells whose link a version has.
+   */
+  public boolean takesLinksAt(long time) {
+    for (int i = firstFrom(time); i < notes.size() && notes.get(i).key.eventTime() == time; i++) {
+      NulledKey note = notes.get(i).key;
+      if (note.field().index() == KeyField.VIEW_ID && note.changesStoredRows()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether one version of a row goes whole, since its id is such a key. */
   public boolean takesRow(Columns rows, int row) {
     long time = rows.cell(Columns.TIME, row);
     for (int i = firstFrom(time); i < notes.size() && notes.get(i).key.eventTime() == time; i++) {
       NulledKey note = notes.get(i).key;
-      if (note.field().isId()
+      if (note.field().index() == KeyField.ID
           && note.takes(keys, RowId.of(rows, row).asText(), rows.cell(Columns.ACCEPTED, row))) {
         return true;
       }
@@ -82,8 +102,20 @@ public record NulledKeys(ErasedKeys keys, List<Noted> notes) {
     return false;
   }
 
+  /** As they concern a table's companions, whose notes have its ids and none of its fields. */
   public NulledKeys ofIds() {
-    return only(note -> note.key.field().isId());
+    return isEmpty()
+        ? this
+        : new NulledKeys(
+            keys,
+            notes.stream()
+                .filter(note -> note.key.field().isId())
+                .map(note -> new Noted(note.key.of(asId(note.key.field())), note.acceptedAt))
+                .toList());
+  }
+
+  private static KeyField asId(KeyField field) {
+    return new KeyField(KeyField.ID, field.type(), field.entityType());
   }
 
   private int firstFrom(long time) {

@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  *     arrived after the erasure, and was stored without the key.
  * @param storedBy and for the rows that were accepted, or staged, by this one. For a stored note
  *     that is its own acceptance, since a mirror may have copied the row during the search.
+ * @param seenFrom no read as of an earlier instant has seen what it takes
  */
 public record NulledKey(
     int tableId,
     KeyField field,
     @Micros long eventTime,
     @Micros long erasedBy,
-    @Micros long storedBy) {
+    @Micros long storedBy,
+    long seenFrom) {
 
   // The places of the fields.
   public static final int TABLE = 0;
@@ -35,6 +37,7 @@ public record NulledKey(
   public static final int FIELD_TYPE = 2;
   public static final int ENTITY_TYPE = 3;
   public static final int ERASED_BY = 4;
+  public static final int SEEN_FROM = 5;
 
   public static final TableSchema SCHEMA =
       TableSchema.source(
@@ -46,7 +49,8 @@ public record NulledKey(
               new Field("field", FieldType.LONG),
               new Field("field_type", FieldType.STRING),
               new Field("entity_type", FieldType.STRING),
-              new Field("erased_by", FieldType.LONG)));
+              new Field("erased_by", FieldType.LONG),
+              new Field("seen_from", FieldType.LONG)));
 
   /** Whether reads may have seen the key there. */
   public boolean changesStoredRows() {
@@ -60,6 +64,10 @@ public record NulledKey(
         && ErasedRows.covers(field.erasedAt(keys, value, erasedBy), eventTime, storedAt);
   }
 
+  public NulledKey of(KeyField other) {
+    return new NulledKey(tableId, other, eventTime, erasedBy, storedBy, seenFrom);
+  }
+
   /** Its id is new, since a note that replaced another would change what earlier instants see. */
   public Row toRow(EntityKey entity) {
     return new Row(SCHEMA.fields().size())
@@ -70,6 +78,7 @@ public record NulledKey(
         .set(FIELD, field.index())
         .setString(FIELD_TYPE, field.type().toString())
         .setString(ENTITY_TYPE, field.entityType())
-        .set(ERASED_BY, erasedBy);
+        .set(ERASED_BY, erasedBy)
+        .set(SEEN_FROM, seenFrom);
   }
 }

@@ -36,7 +36,9 @@ public record NulledOnArrival(ShardWrite notes, ShardWrite rest) {
         long time = rows.eventTime(row);
         // A note would keep the key of a row that goes with its own entity.
         if (!ErasedRows.covers(erased.erasedAt(rows.entity(row), Times.NEVER), time, Times.NEVER)) {
-          var note = new NulledKey(write.tableId(), field, time, Times.BEGINNING, Times.BEGINNING);
+          var note =
+              new NulledKey(
+                  write.tableId(), field, time, Times.BEGINNING, Times.BEGINNING, Times.NEVER);
           notes.add(note.toRow(rows.entity(row)));
         }
       }
@@ -76,7 +78,7 @@ public record NulledOnArrival(ShardWrite notes, ShardWrite rest) {
     int index = field.index();
     for (int row = 0; row < rows.size(); row++) {
       long time = rows.eventTime(row);
-      if (time <= erased.keys().newestAt() && (field.isId() || !rows.isNull(index, row))) {
+      if (time <= erased.keys().newestAt() && hasValue(rows, field, row)) {
         Object value =
             field.isId()
                 ? rows.idText(row)
@@ -88,5 +90,17 @@ public record NulledOnArrival(ShardWrite notes, ShardWrite rest) {
       }
     }
     return named;
+  }
+
+  /** A view's rows have ids only as a mirror's changes. */
+  private static boolean hasValue(RowBatch rows, KeyField field, int row) {
+    return switch (field.index()) {
+      case KeyField.ID -> true;
+      case KeyField.VIEW_ID ->
+          rows.hasStamps()
+              && !rows.stamp(row).isOfWholeTable()
+              && rows.stamp(row).kind() != ChangeStamp.Kind.SWEEP;
+      default -> !rows.isNull(field.index(), row);
+    };
   }
 }

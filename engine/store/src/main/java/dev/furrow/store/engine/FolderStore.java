@@ -427,7 +427,7 @@ public final class FolderStore implements ShardStore {
   public KeySearch.Page search(KeySearch search, HashRange hashes) {
     requireReadable(search.storedBy());
     StoreTable notes = tables.get(TableSchema.NULLED_KEYS_ID);
-    return new KeySearcher(tables.get(search.tableId()), notes, search, health).page(hashes);
+    return new KeySearcher(tables.get(search.tableId()), notes, loads, search, health).page(hashes);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.furrow.store.engine;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.KeyField;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.RejectMark;
@@ -335,11 +336,13 @@ public final class Reader implements StoreReader {
     StoreTable table = ((FolderStore) store).tableAt(tableId, sight);
     if (keepsNulledKeys(store)) {
       // Rows that went with their ids still count, whether or not this copy has purged them.
-      NulledKeys ids = nulledKeys(store, tableId, entity, TimeRange.ALL, EventFinder.EVER).ofIds();
+      NulledKeys ids =
+          nulledKeys(store, tableId, entity, TimeRange.ALL, EventFinder.EVER)
+              .only(note -> note.key().field().index() == KeyField.ID);
       if (!ids.between(Times.BEGINNING, sight.acceptedBy()).isEmpty()) {
         return true;
       }
-      if (!ids.between(sight.acceptedBy(), store.purgeMark().begun()).isEmpty()) {
+      if (!ids.goneFor(sight.acceptedBy(), store.purgeMark().begun()).isEmpty()) {
         throw NulledKeys.gone();
       }
     }

@@ -48,18 +48,23 @@ final class NullingRule implements Removal.Rule {
 
   private final Removal.@Nullable Rule rows;
   private final StoreTable table;
-  private final boolean isForStamps;
+  private final boolean isForCompanion;
   private final Due due;
   private final LongSet noted;
   private final List<HashRange> hashes;
   private final NulledKeyFinder finder = new NulledKeyFinder(false);
 
   /**
-   * @param isForStamps whether it is for that table's stamps, which have its ids but not its fields
+   * @param isForCompanion whether it is for a companion of that table, which has its ids but not
+   *     its fields
    */
   NullingRule(
-      Removal.@Nullable Rule rows, StoreTable table, boolean isForStamps, Due due, LongSet noted) {
-    this.isForStamps = isForStamps;
+      Removal.@Nullable Rule rows,
+      StoreTable table,
+      boolean isForCompanion,
+      Due due,
+      LongSet noted) {
+    this.isForCompanion = isForCompanion;
     this.rows = rows;
     this.table = table;
     this.due = due;
@@ -84,7 +89,7 @@ final class NullingRule implements Removal.Rule {
                 .find(due.notes, table, entity, TimeRange.ALL, due.after)
                 .between(due.after, due.by)
             : NulledKeys.NONE;
-    return isForStamps ? all.ofIds() : all;
+    return isForCompanion ? all.ofIds() : all;
   }
 
   @Override

@@ -119,7 +119,9 @@ public final class Purger {
       int owner = table.ownerId();
       Removal.Rule rule = owner < 0 ? null : order.removal().of(owner);
       if (noted.get(owner) instanceof LongSet hashes
-          && (table.id() == owner || Companion.of(table.id()) == Companion.STAMPS)) {
+          && (table.id() == owner
+              || (Companion.of(table.id()) instanceof Companion kind
+                  && Companion.WITH_IDS.contains(kind)))) {
         rule = new NullingRule(rule, tables.get(owner), table.id() != owner, due, hashes);
       }
       if (rule != null) {

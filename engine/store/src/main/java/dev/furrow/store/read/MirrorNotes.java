@@ -11,6 +11,7 @@ import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.RowId;
+import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.StoreTable;
@@ -93,6 +94,7 @@ public final class MirrorNotes {
   /** By id. The caller may change the map. */
   public NavigableMap<RowId, Standing> standings(EntityKey entity, long time, NulledKeys nulled) {
     NavigableMap<RowId, Standing> found = new TreeMap<>();
+    NulledKeys ids = nulled.ofIds();
     visit(
         table.companion(Companion.STAMPS),
         entity,
@@ -102,7 +104,7 @@ public final class MirrorNotes {
           for (Version note : notes) {
             RowId id = RowId.of(note.block().columns(), note.row());
             // Only some copies may have purged it yet.
-            if (!nulled.takesRow(note.block().columns(), note.row())) {
+            if (!ids.takesRow(note.block().columns(), note.row())) {
               newest.merge(id, note, BinaryOperator.maxBy(Version.BY_STRENGTH));
             }
           }
@@ -152,7 +154,19 @@ public final class MirrorNotes {
     return HashCommon.murmurHash3(~id.hash()) >>> 2;
   }
 
-  /** The last stored values of an id that pass a test; null if a retention has taken them. */
+  /** Takes its link from a streamed version, and says whether it had one. */
+  public static boolean unlink(Rows rows, int row) {
+    long cell = rows.isPresent(Columns.AVAILABLE, row) ? rows.cell(Columns.AVAILABLE, row) : 0;
+    boolean isLink = cell != 0 && cell >>> 62 == 0;
+    if (isLink) {
+      rows.setCell(Columns.AVAILABLE, row, 0);
+    }
+    return isLink;
+  }
+
+  /**
+   * The last stored values of an id that pass a test; null if a retention or purge has taken them.
+   */
   public @Nullable Row valuesOf(
       EntityKey entity,
       long time,
@@ -161,6 +175,9 @@ public final class MirrorNotes {
       List<FieldType> types,
       NulledKeys nulled,
       Predicate<Row> test) {
+    if (nulled.takesLinksAt(time)) {
+      return null;
+    }
     List<Row> found = new ArrayList<>();
     visit(
         table,

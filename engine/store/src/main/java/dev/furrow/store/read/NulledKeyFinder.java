@@ -74,7 +74,8 @@ public final class NulledKeyFinder {
             block.text(NulledKey.ENTITY_TYPE, row)),
         block.time(row),
         block.value(NulledKey.ERASED_BY, row),
-        acceptedAt);
+        acceptedAt,
+        block.value(NulledKey.SEEN_FROM, row));
   }
 
   /** A block of its own if it loses a key, which no checkpoint covers. Otherwise the same one. */

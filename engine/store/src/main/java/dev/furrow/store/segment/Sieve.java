@@ -2,6 +2,7 @@ package dev.furrow.store.segment;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.HashRange;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.store.NulledKeys;
 import dev.furrow.store.Removal;
@@ -13,6 +14,7 @@ import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.EntityWalk;
 import dev.furrow.store.block.Rows;
 import dev.furrow.store.bytes.Health;
+import dev.furrow.store.read.MirrorNotes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
@@ -153,6 +155,10 @@ public final class Sieve {
       if ((goes == null || candidate.acceptedAt() > acceptedBy || !goes.test(candidate))
           && !nulled.takesRow(rows, row)) {
         losesKey |= nulled.applyTo(rows, row);
+        losesKey |=
+            block.loadId == LoadState.STREAMED
+                && nulled.takesLinksAt(rows.cell(Columns.TIME, row))
+                && MirrorNotes.unlink(rows, row);
         losesKey |= candidate.acceptedAt() <= acceptedBy && mend(row);
         kept.append(rows, row);
       }

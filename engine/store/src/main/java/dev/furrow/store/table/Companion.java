@@ -1,5 +1,6 @@
 package dev.furrow.store.table;
 
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ public enum Companion {
 
   /** Above every table's id. The history of a table's watermarks has the id {@code ~tableId}. */
   private static final int SHIFT = 24;
+
+  /** Those whose notes have the ids of a source's rows, or of a mirrored view's. */
+  public static final List<Companion> WITH_IDS = List.of(CHANGES, MOVED, DOUBTED, OUTDATED, STAMPS);
 
   public int idFor(int tableId) {
     return ~((ordinal() + 1) << SHIFT | tableId);

@@ -56,7 +56,10 @@ public final class KeysInRows {
           table.id(),
           KeyFields.of(catalog, table.id()).stream()
               .filter(field -> types.contains(field.entityType()))
-              .filter(field -> !field.isId() || !Obstacles.awaitsLoad(catalog, table.id(), through))
+              .filter(
+                  field ->
+                      field.index() != KeyField.ID
+                          || !Obstacles.awaitsLoad(catalog, table.id(), through))
               .toList());
     }
     byTable.values().removeIf(List::isEmpty);

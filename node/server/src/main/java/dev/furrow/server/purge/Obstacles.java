@@ -1,6 +1,7 @@
 package dev.furrow.server.purge;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.catalog.legacy.KeyedEvidence;
@@ -88,6 +89,13 @@ public final class Obstacles {
                         table ->
                             one.entityType().equals(table.schema().idColumn())
                                 && awaitsLoad(catalog, table.id(), through)));
+    if (catalog.cluster().level().isAtLeast(Level.V0_6)) {
+      obstacles.put(
+          "the flattened feeds whose ids are such keys to lose `fixed_entity`",
+          one ->
+              catalog.tables().stream()
+                  .anyMatch(table -> KeyFields.keepsIds(table, one.entityType())));
+    }
     Set<Long> inReject =
         inRejects.onAll(instant, instant).stream().flatMap(Stream::of).collect(Collectors.toSet());
     obstacles.put(REJECTS, ofKeysErasedAt(inReject));

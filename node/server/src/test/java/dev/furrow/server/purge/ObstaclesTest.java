@@ -106,6 +106,38 @@ class ObstaclesTest {
   }
 
   @Test
+  void aFlattenedFeedWhoseIdsAreSuchKeysHoldsItUpUntilItIsNoneAnyMore(@TempDir Path folder) {
+    level = Level.V0_5;
+    List<NodeRecord> founders = List.of(new NodeRecord("a", "localhost", 1, "a", false));
+    submit(new Command.CreateCluster("test", 1, 1, founders, "0".repeat(64)));
+    String yaml =
+        """
+        sources:
+          - {name: taps, team: t, entity: borrower, id: i, time: t, feed: batch}
+          - {name: visits, team: t, entity: shop, id: borrower, time: t, fixed_entity: true, watermark: caught_up,
+             complete_from: 2020-01-01T00:00:00Z, kafka: {brokers: 'localhost:1', topic: visits}}""";
+    submit(
+        new Command.Apply(DefinitionParser.parse(List.of(new SourceFile("t.yaml", yaml))), null));
+    erase(4711);
+    try (Storage storage = new Storage(1 << 20, 1, SegmentHook.NONE);
+        ShardStore store = storage.open(folder, Loads.NONE, _ -> {})) {
+      purgeAndRemoveRows(store);
+      assertThat(awaited()).isNull();
+
+      upgradeTo(Level.V0_6);
+      purgeAndRemoveRows(store);
+      assertThat(awaited()).contains("fixed_entity");
+
+      String plain = yaml.replace("fixed_entity: true", "fixed_entity: false");
+      submit(
+          new Command.Apply(
+              DefinitionParser.parse(List.of(new SourceFile("t.yaml", plain))), null));
+      purgeAndRemoveRows(store);
+      assertThat(awaited()).isNull();
+    }
+  }
+
+  @Test
   void aMalformedRecordThatIsFiledAsAPurgeBeginsHoldsItsKeyUp(@TempDir Path folder) {
     duringTheSurvey.add(recordOfAnErasedKey().whole());
 

@@ -309,7 +309,7 @@ public final class History implements RouteGroup {
             });
         if (!store
             .nulledKeys(table.id(), query.entity(), times)
-            .between(asOf, store.purgeMark().begun())
+            .goneFor(asOf, store.purgeMark().begun())
             .only(note -> note.key().field().isId() || shown.contains(note.key().eventTime()))
             .isEmpty()) {
           throw NulledKeys.gone();

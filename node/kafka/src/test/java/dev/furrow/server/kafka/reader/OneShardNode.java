@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
+import dev.furrow.catalog.KeyFields;
+import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.definitions.Watermark;
 import dev.furrow.catalog.parse.DefinitionParser;
@@ -20,6 +22,7 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.HashRange;
+import dev.furrow.core.KeyField;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.ShardMap;
@@ -29,6 +32,8 @@ import dev.furrow.core.ViewId;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.LaneMark;
+import dev.furrow.core.rows.NulledKey;
+import dev.furrow.core.rows.NulledOnArrival;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.ShardWrite;
@@ -64,7 +69,10 @@ import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.store.Heritage;
+import dev.furrow.store.KeySearch;
 import dev.furrow.store.Loads;
+import dev.furrow.store.LocalNeed;
+import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Rounds;
 import dev.furrow.store.SegmentHook;
 import dev.furrow.store.ShardStore;
@@ -224,9 +232,34 @@ final class OneShardNode implements AutoCloseable {
   }
 
   void erase(long entity) {
-    String type = table().schema().entityColumn();
-    submit(now(), Command.Erase.of(catalog.cluster(), type, EntityKey.of(entity), "asked", now()))
+    erase(table().schema().entityColumn(), EntityKey.of(entity));
+  }
+
+  void erase(String type, EntityKey key) {
+    submit(now(), Command.Erase.of(catalog.cluster(), type, key, "asked", now()))
         .result(Result.class);
+  }
+
+  /** Notes the erased keys that other entities' rows have, as a purge does first. */
+  void noteKeys() {
+    int id = table().id();
+    RowBatch.Builder notes = RowBatch.builder(NulledKey.SCHEMA);
+    store
+        .search(new KeySearch(id, KeyFields.of(catalog, id), now(), now(), 0), HashRange.ALL)
+        .finds()
+        .forEach(find -> notes.add(find.note().toRow(find.entity())));
+    write(ShardWrite.streamed(NulledKey.SCHEMA.id(), notes.build(), List.of())).join();
+  }
+
+  void purgeNotedKeys() {
+    submit(
+            now() + 1,
+            new Command.BeginPurge(new Purge(now(), now(), List.of(), Map.of(), Times.NEVER)))
+        .result(Result.class);
+    long instant = catalog.purges().latest().instant();
+    store.purge(
+        new PurgeOrder(
+            instant, _ -> null, Map.of(), _ -> LocalNeed.EVERYTHING, _ -> false, () -> {}));
   }
 
   /** Has a mirror's reader hear its connector's notifications and heartbeats. */
@@ -525,6 +558,10 @@ final class OneShardNode implements AutoCloseable {
   private synchronized CompletableFuture<Receipt> write(ShardWrite write) {
     // As a node does, so that no log gets an erased row.
     ErasedRows erased = catalog.erased(write.tableId());
+    List<KeyField> keys = KeyFields.of(catalog, write.tableId());
+    if (NulledOnArrival.of(write, keys, erased, Times.NEVER) instanceof NulledOnArrival nulled) {
+      return write(nulled.notes()).thenCompose(_ -> write(nulled.rest()));
+    }
     ShardWrite own = heritage.hasSibling() ? write.within(heritage.hashes()) : write;
     byte[] logged = own.without(erased, Times.NEVER).encode();
     boolean applied =
