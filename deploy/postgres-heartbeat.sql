@@ -4,7 +4,8 @@
 -- heartbeat compares the system catalogs with what it last saw, and says when they last differed in
 -- such a way. It takes no lock on a followed table. See docs/guides/kafka.md#change-feeds.
 --
--- Run this file in the connector's database as the tables' owner. It can be run again.
+-- Run this file in the connector's database as the tables' owner, and then once as a superuser, for
+-- the event trigger at its end. It can be run again.
 
 CREATE SCHEMA IF NOT EXISTS furrow;
 
@@ -30,6 +31,13 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   WITH RECURSIVE member(id) AS (
     SELECT root UNION SELECT inhrelid FROM pg_inherits JOIN member ON inhparent = id)
   SELECT pg_class.* FROM pg_class JOIN member ON oid = id
+$$;
+
+-- Whether row security keeps some of a table's rows from this session's role.
+CREATE OR REPLACE FUNCTION furrow.hides_rows(t pg_class, is_forced boolean) RETURNS boolean
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT (is_forced OR NOT pg_has_role(session_user, t.relowner, 'USAGE'))
+    AND NOT (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = session_user)
 $$;
 
 -- What the catalogs say of a table, or null if there is none.
@@ -59,6 +67,17 @@ RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
                     WHERE pubname = publication),
     'guard', (SELECT r.oid FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid
               WHERE pubname = 'furrow_keeps_logged' AND prrelid = t.oid),
+    'watch', (SELECT xmin::text FROM pg_event_trigger
+              WHERE evtname = 'furrow_altered' AND evtenabled = 'A'),
+    'versions', (SELECT jsonb_object_agg(oid, xmin::text) FROM pg_class
+                 WHERE oid IN (SELECT oid FROM furrow.family(t.oid))),
+    -- What furrow.altered has noted, by table and kind.
+    'lapses', (SELECT coalesce(jsonb_object_agg(part.oid || ' ' || key, value), '{}')
+               FROM furrow.family(t.oid) part
+               JOIN pg_trigger g ON tgrelid = part.oid AND tgname IN ('furrow_truncated', 'furrow_emptied'),
+               LATERAL (SELECT m[1], m[2] FROM regexp_matches(
+                 obj_description(g.oid, 'pg_trigger'), '(\w+)=(\d+)', 'g') m) noted(key, value)
+               WHERE key = 'identity' OR part.oid = t.oid AND furrow.hides_rows(t, key = 'forced')),
     'fault', CASE
       WHEN EXISTS (SELECT FROM furrow.family(t.oid) WHERE relkind <> 'p' AND relreplident <> 'f')
         THEN 'lacked REPLICA IDENTITY FULL, which furrow.follow sets'
@@ -66,9 +85,7 @@ RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
         THEN 'was unlogged or foreign, at least in part'
       WHEN t.relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = t.oid)
         THEN 'had heirs, whose changes go to other topics'
-      WHEN t.relrowsecurity
-          AND (t.relforcerowsecurity OR NOT pg_has_role(session_user, t.relowner, 'USAGE'))
-          AND NOT (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = session_user)
+      WHEN t.relrowsecurity AND furrow.hides_rows(t, t.relforcerowsecurity)
         THEN format('had row security, which hides rows from a snapshot unless %s has BYPASSRLS', session_user)
       WHEN NOT EXISTS (
           SELECT FROM pg_publication p JOIN pg_publication_tables listed USING (pubname)
@@ -106,6 +123,12 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
       -- Only the TRUNCATE of a whole table is sent, and furrow.truncated excuses that.
       WHEN happened AND (new -> 'is_partitioned')::boolean
         THEN 'had a partition truncated or rewritten'
+      WHEN old ->> 'fault' ~ 'REPLICA IDENTITY|row security' THEN old ->> 'fault'
+      WHEN NOT old -> 'lapses' @> (new -> 'lapses')
+        THEN 'lacked REPLICA IDENTITY FULL or had row security, if only for a while'
+      WHEN (old ->> 'watch' = new ->> 'watch') IS NOT TRUE
+          AND NOT new -> 'versions' @> (old -> 'versions')
+        THEN 'was altered without the event trigger furrow_altered, which a superuser must create'
       END AS what
     FROM rewrite
     UNION ALL
@@ -222,5 +245,40 @@ BEGIN
   RETURN NULL;
 END
 $$;
+
+-- A replica identity or row security that is put back leaves no trace of its own. So this notes each
+-- in the comment of one of the table's triggers, which needs no right beyond the owner's.
+DO $do$ BEGIN
+  IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'furrow_altered') THEN
+    -- It runs in everyone's statements, so it must be the superuser's own. A refusal takes it back.
+    DROP FUNCTION IF EXISTS furrow.altered;
+    CREATE FUNCTION furrow.altered() RETURNS event_trigger
+    LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+    DECLARE
+      lapse record;
+    BEGIN
+      FOR lapse IN
+        SELECT DISTINCT g.oid, tgname, t.oid::regclass AS target, kind
+        FROM pg_event_trigger_ddl_commands() c
+        JOIN pg_class t ON c.classid = 'pg_class'::regclass AND t.oid = objid
+        JOIN pg_trigger g ON tgrelid = t.oid AND tgname IN ('furrow_truncated', 'furrow_emptied'),
+        unnest(ARRAY[
+          CASE WHEN relkind = 'r' AND relreplident <> 'f' THEN 'identity' END,
+          CASE WHEN relrowsecurity THEN CASE WHEN relforcerowsecurity THEN 'forced' ELSE 'secured' END END]) kind
+        WHERE kind IS NOT NULL
+      LOOP
+        EXECUTE format('COMMENT ON TRIGGER %I ON %s IS %L', lapse.tgname, lapse.target, concat(
+          regexp_replace(obj_description(lapse.oid, 'pg_trigger'), lapse.kind || '=\d+ ', ''),
+          lapse.kind, '=', pg_current_xact_id(), ' '));
+      END LOOP;
+    END
+    $$;
+    CREATE EVENT TRIGGER furrow_altered ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
+    EXECUTE FUNCTION furrow.altered();
+    ALTER EVENT TRIGGER furrow_altered ENABLE ALWAYS;
+  END IF;
+EXCEPTION WHEN insufficient_privilege THEN
+  RAISE NOTICE 'until a superuser runs this file, any ALTER TABLE or GRANT makes its table stale';
+END $do$;
 
 REVOKE ALL ON FUNCTION furrow.heartbeat FROM PUBLIC;

@@ -26,7 +26,16 @@ The database's clock is put on the connector's by the least delay that any heart
 The first two leave a new transaction id in `pg_inherits` and `pg_type`. A column's change now counts under every name that it has had. The last looks like `VACUUM FULL`, so a publication that sends nothing has PostgreSQL refuse it.
 The tester also found a partitioned table's `TRUNCATE`, and a new partition's first row, stale for nothing. A trigger and `furrow.follow` now record those in their own transactions. That excuse then hid a partition's `TRUNCATE` later in the same transaction, which reuses the file, so each partition has a trigger too.
 
-**What it can't see.** A replica identity that is changed and put back leaves only a transaction id that every `GRANT` changes too. It matters only under a constant `DEFAULT` time.
+**A replica identity or row security that is put back** leaves only a transaction id in `pg_class`, which every `GRANT` changes too. So an event trigger came back for that one job. It only leaves a trace, and the heartbeat still gives the time.
+
+| Where the trace goes | Verdict |
+|---|---|
+| A table of ours | The function would need its owner's rights, and so run the tables' owner's triggers as a superuser. |
+| A logical message | A node that is down would miss it. |
+| Nowhere: refuse the statement | Row security is a fair thing to turn on. |
+| **The comment of the table's own trigger** | Chosen. Whoever alters the table may write it, and it commits with the change. |
+
+Without a superuser, the transaction id counts after all. That is needlessly stale, and never wrong. `HeartbeatScriptTest` has both.
 
 ## MariaDB
 
@@ -36,16 +45,29 @@ Of 23 cases against SQL, the 12 with logged changes or harmless DDL were right, 
 The connector publishes each statement, so `SchemaLog` reads those, and needs nothing in the database. It goes by words and not by a grammar, so it counts whatever it does not know to be harmless. A snapshot's `CREATE TABLE` shows a cascade.
 Ten of the 11 are now marked, and the 12 stay right. For the last the connector only logs a warning and sends nothing, so no reader can know. That run was a script, and the suite has only `SchemaLogTest`.
 
-Oracle's and SQL Server's connectors have not been run, so their DDL is not read.
+The server's own setting can be seen, so the heartbeat's query now writes the time into its row's `unlogged_at` while that is not `ROW`.
+A session's setting can't: it may last a millisecond, and `performance_schema` shows only live sessions. A trigger sees it, so the reference gives one that refuses the change.
+
+## Oracle and SQL Server
+
+Neither can run here, so this is from documentation. SQL Server's connector sends no DDL, only a table's new shape once a capture instance is added, so `SchemaLog` has nothing to read there. Oracle's has DDL, but a list of harmless statements that was never tried would be a guess.
+Both databases keep the time of a table's last DDL, so they use `unlogged_at` too, and any DDL counts. `EnvelopeTest` reads that column in each encoding. **The two queries have never been run.**
 
 ## A table's broker that Connect can't reach
 
-Heartbeats then pass while the table's changes wait in the producer, and Furrow sees an idle table. Nothing was built for this.
+Heartbeats passed while the table's changes waited in the producer. With a second broker behind a held cable, a deleted 9,000 still counted after 6 s, unmarked.
 
-| Option | Why not yet |
+| Option | Verdict |
 |---|---|
 | A short `delivery.timeout.ms` | Each pause of a broker would fail the connector until someone restarts it. |
-| Connect's exactly-once delivery | It should end it, since a heartbeat commits with all before it. It needs distributed workers, and was not run. |
-| Count the changes that Debezium's transaction topic announces | Tombstones and repeats make the offsets only a lower bound. |
+| A producer's buffer of one batch | It would keep the order, at a round trip for each change of partition. Not run. |
+| A heartbeat that says how far each topic must have got | The database knows no offsets. Debezium's transaction topic has counts, but tombstones and repeats make offsets only a lower bound, and no node reads all partitions. |
+| A heartbeat that reports the slot's confirmed position | That does follow the brokers' acknowledgements, but only each `offset.flush.interval.ms`, a worker's setting of 60 s, and only in PostgreSQL. |
+| **Connect's exactly-once delivery** | Chosen. A heartbeat commits with all before it. The same cable now gives a stale table, and all other cases of `DebeziumChangesTest` pass on such a worker. |
 
-**Tests.** Eight `UNLOGGED` cases of `DebeziumChangesTest`, and three migrations that must stay unmarked.
+The price is distributed workers, and that one unreachable broker stops all of a connector's tables.
+
+**Two traps.** A standalone worker takes `exactly.once.support: required` and ignores it. So `apply` also asks for a transactional id, with which such a worker's producer can't send.
+And a commit reaches its partitions one by one, so a heartbeat could show before a notification of its own transaction. The ends of the notifications and the DDL now count uncommitted records. With an open transaction there, the old reader stayed current.
+
+**Tests.** The `UNLOGGED` cases of `DebeziumChangesTest`, and three migrations that must stay unmarked.

@@ -26,6 +26,9 @@ public record Connector(
     @Micros long since,
     long sweptAt,
     @Nullable String formerTopicId) {
+  /** The column of a heartbeat's row with the last time at which rows may have changed unlogged. */
+  public static final String UNLOGGED_AT = "unlogged_at";
+
   public Connector with(long mirrorSince, long resetAt, @Nullable String topicIdBefore) {
     return new Connector(
         name,

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.parse;
 
+import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings.Format;
 import dev.furrow.core.FurrowException;
 import java.util.ArrayList;
@@ -102,17 +103,35 @@ final class ConnectorChecks {
     if (value("connector.class").matches(".*(mysql|mariadb|oracle|sqlserver).*")) {
       expect(
           "heartbeat.action.query",
-          query -> !query.isEmpty(),
-          "UPDATE heartbeat SET beats = beats + 1",
-          "a connector that is behind its database looks like an idle table");
+          query ->
+              query.contains(Connector.UNLOGGED_AT)
+                  && (!readsBinlog(connector) || query.contains("@@global.binlog_format")),
+          "UPDATE heartbeat SET unlogged_at = ...",
+          "neither a connector's lag nor an unlogged change shows (docs/reference/change-feeds.md has each database's query)");
     } else {
       heartbeatsReport();
     }
+    heartbeatsWaitForChanges();
     expect(
         "notification.enabled.channels",
         channels -> items(channels).contains("sink"),
         "sink",
         "the rows that a snapshot no longer has are kept");
+  }
+
+  /** A heartbeat then commits with all the changes before it, whichever brokers have those. */
+  private void heartbeatsWaitForChanges() {
+    require(
+        "exactly.once.support",
+        "required",
+        "heartbeats pass changes that can't reach their broker (it needs distributed workers with exactly.once.source.support=enabled)");
+    allow("transaction.boundary", "Debezium does not deliver exactly once", "poll");
+    // A worker that has transactions replaces this id, and one that has none can't send with it.
+    expect(
+        "producer.override.transactional.id",
+        id -> !id.isEmpty(),
+        "furrow",
+        "a standalone worker runs the connector without transactions");
   }
 
   private void requireOften(String key, String harm) {

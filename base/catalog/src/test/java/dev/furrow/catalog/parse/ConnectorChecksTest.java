@@ -22,6 +22,8 @@ class ConnectorChecksTest {
     settings.put("notification.enabled.channels", "log, sink");
     settings.put("heartbeat.interval.ms", "1000");
     settings.put("heartbeat.action.query", "SELECT furrow.heartbeat()");
+    settings.put("exactly.once.support", "required");
+    settings.put("producer.override.transactional.id", "furrow");
     settings.put("skipped.operations", "none");
     settings.put("event.converting.failure.handling.mode", "FAIL");
     settings.put("decimal.handling.mode", "string");
@@ -48,6 +50,7 @@ class ConnectorChecksTest {
           heartbeat.interval.ms                     | 10000000000000 | set `heartbeat.interval.ms: 1000`
           heartbeat.interval.ms                     | 2001           | set `heartbeat.interval.ms: 1000`
           heartbeat.action.query                    | UPDATE b SET n | set `heartbeat.action.query: SELECT furrow.heartbeat()`
+          exactly.once.support                      | requested      | set `exactly.once.support: required`
           notification.enabled.channels             | log            | set `notification.enabled.channels: sink`
           value.converter.replace.null.with.default | true           | set `value.converter.replace.null.with.default: false`
           decimal.handling.mode                     | double         | set `decimal.handling.mode: string`
@@ -78,6 +81,8 @@ class ConnectorChecksTest {
             "skipped.operations: none",
             "heartbeat.interval.ms: 1000",
             "heartbeat.action.query: SELECT furrow.heartbeat()",
+            "exactly.once.support: required",
+            "producer.override.transactional.id: furrow",
             "notification.enabled.channels: sink",
             "event.converting.failure.handling.mode: fail",
             "value.converter: org.apache.kafka.connect.json.JsonConverter",
@@ -93,6 +98,8 @@ class ConnectorChecksTest {
     settings.put("heartbeat.action.query", "UPDATE b SET n");
     assertThatThrownBy(() -> parse("json")).hasMessageContaining("connect.keep.alive.interval.ms");
     settings.put("connect.keep.alive.interval.ms", "1000");
+    assertThatThrownBy(() -> parse("json")).hasMessageContaining("SET unlogged_at");
+    settings.put("heartbeat.action.query", "UPDATE b SET unlogged_at = IF(@@global.binlog_format)");
     assertThatThrownBy(() -> parse("json")).hasMessageContaining("name the topic of the table");
   }
 

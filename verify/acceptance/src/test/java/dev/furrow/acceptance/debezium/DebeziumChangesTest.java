@@ -1,21 +1,26 @@
 package dev.furrow.acceptance.debezium;
 
 import static dev.furrow.acceptance.debezium.Pipeline.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.client.ReadRequest;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.Times;
+import dev.furrow.local.Cable;
 import dev.furrow.local.LocalCluster;
+import java.io.IOException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -32,7 +37,8 @@ class DebeziumChangesTest {
   static final Pipeline PIPELINE =
       new Pipeline(
           TestCluster.of(
-              LocalCluster.Options.defaults().nodes(1).shards(2).jvmOptions(List.of("-Xmx1g"))));
+              LocalCluster.Options.defaults().nodes(1).shards(2).jvmOptions(List.of("-Xmx1g"))),
+          KafkaConnect.Delivery.EXACTLY_ONCE);
 
   private static final String CONNECTOR = "db";
 
@@ -102,6 +108,10 @@ class DebeziumChangesTest {
         """
         ALTER TABLE @ REPLICA IDENTITY DEFAULT, ALTER at SET DEFAULT '2020-01-01Z', ALTER borrower SET DEFAULT 3;
         DELETE FROM @ WHERE id = 1"""),
+    UNLOGGED_OLD_ROW_FOR_A_MOMENT(
+        """
+        BEGIN; ALTER TABLE @ REPLICA IDENTITY DEFAULT, ALTER at SET DEFAULT '2020-01-01Z', ALTER borrower SET DEFAULT 3, ALTER borrower SET NOT NULL;
+        DELETE FROM @ WHERE id = 1; ALTER TABLE @ REPLICA IDENTITY FULL; COMMIT"""),
     UNLOGGED_PARTITION(
         """
         BEGIN; ALTER TABLE @ DETACH PARTITION @_low; DELETE FROM @_low;
@@ -302,5 +312,49 @@ class DebeziumChangesTest {
   @EnumSource
   void aSecondSnapshotGivesWhatSqlGives(Change change) {
     TABLES.get(change).assertEqualsSql(changedBy);
+  }
+
+  /** A transaction's commit reaches its partitions one by one. */
+  @Order(5)
+  @Test
+  void heartbeatsDoNotPassANotificationWhoseTransactionIsOpen() {
+    Payments table = TABLES.get(Change.INSERT);
+    try (var other =
+        PIPELINE.broker.producer(
+            Map.of("transactional.id", "open", "transaction.timeout.ms", 900_000))) {
+      other.initTransactions();
+      other.beginTransaction();
+      Futures.await(other.send(new ProducerRecord<>("db.notifications", "{}".getBytes(UTF_8))));
+      changedBy = Times.wallClock();
+      eventually().until(() -> table.read(1).asOf() > changedBy + 6 * Times.SECOND);
+
+      assertThat(table.served(1)).isEqualTo("marked marked marked");
+      other.commitTransaction();
+    }
+    table.assertEqualsSql(changedBy);
+  }
+
+  @Order(6)
+  @Test
+  void heartbeatsDoNotPassAChangeThatCannotReachItsBroker() throws IOException {
+    PIPELINE.stop(CONNECTOR);
+    Map<String, String> settings = PIPELINE.settings("cut", "cut");
+    Payments table = new Payments(PIPELINE, "cut", "payments");
+    for (String topic : List.of("cut.message", "cut.notifications", "__debezium-heartbeat.cut")) {
+      PIPELINE.broker.createTopic(topic, 1);
+    }
+    Cable cable = PIPELINE.createOnSecondBroker(table.topic(settings));
+    PIPELINE.run(settings);
+    table.apply(table.following(settings));
+    table.assertEqualsSql(Times.wallClock());
+
+    cable.holdFrom("connector-producer", _ -> true);
+    table.sql("DELETE FROM @ WHERE id = 1");
+    long deletedBy = Times.wallClock();
+    eventually().until(() -> table.read(1).asOf() > deletedBy + 6 * Times.SECOND);
+
+    assertThat(table.served(1)).isEqualTo("marked marked marked");
+    cable.release();
+    table.assertEqualsSql(deletedBy);
   }
 }

@@ -23,7 +23,8 @@ class DebeziumFaultsTest {
   static final Pipeline PIPELINE =
       new Pipeline(
           TestCluster.of(
-              LocalCluster.Options.defaults().nodes(1).shards(2).jvmOptions(List.of("-Xmx1g"))));
+              LocalCluster.Options.defaults().nodes(1).shards(2).jvmOptions(List.of("-Xmx1g"))),
+          KafkaConnect.Delivery.AT_LEAST_ONCE);
 
   private static final int SNAPSHOT = 3;
 

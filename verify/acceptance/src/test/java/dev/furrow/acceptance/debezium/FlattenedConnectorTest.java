@@ -21,7 +21,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** What becomes of the tables that read a real connector's flattened rows. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FlattenedConnectorTest {
-  @RegisterExtension static final Pipeline PIPELINE = new Pipeline(TestCluster.atLevel5(1));
+  @RegisterExtension
+  static final Pipeline PIPELINE =
+      new Pipeline(TestCluster.atLevel5(1), KafkaConnect.Delivery.AT_LEAST_ONCE);
 
   private static final String ALL_MARKED = "marked marked marked";
 

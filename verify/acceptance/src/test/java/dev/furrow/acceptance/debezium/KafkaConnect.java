@@ -23,6 +23,37 @@ import java.util.Map;
 
 /** A real Kafka Connect worker on loopback, with Debezium's connector for PostgreSQL. */
 final class KafkaConnect implements AutoCloseable {
+  enum Delivery {
+    /** A distributed worker with transactions, as the guide asks. */
+    EXACTLY_ONCE(
+        "ConnectDistributed",
+        """
+        group.id=connect
+        exactly.once.source.support=enabled
+        config.storage.topic=connect-settings
+        config.storage.replication.factor=1
+        offset.storage.topic=connect-offsets
+        offset.storage.replication.factor=1
+        offset.storage.partitions=1
+        status.storage.topic=connect-status
+        status.storage.replication.factor=1
+        status.storage.partitions=1
+        scheduled.rebalance.max.delay.ms=0
+        """),
+    /** It saves offsets only when it stops, so that a crash repeats all that came since. */
+    AT_LEAST_ONCE(
+        "ConnectStandalone",
+        "offset.storage.file.filename=FOLDER/offsets\noffset.flush.interval.ms=3600000");
+
+    private final String program;
+    private final String settings;
+
+    Delivery(String program, String settings) {
+      this.program = program;
+      this.settings = settings;
+    }
+  }
+
   private final int port = TestPorts.claim();
   private final HttpClient http = HttpClient.newHttpClient();
   private final Path folder;
@@ -30,8 +61,7 @@ final class KafkaConnect implements AutoCloseable {
   private final Thread killOnExit = new Thread(this::kill);
   private volatile Daemon worker;
 
-  /** It saves offsets only when it stops, so that a crash repeats all that came since. */
-  KafkaConnect(Path folder, String brokers) throws IOException {
+  KafkaConnect(Path folder, String brokers, Delivery delivery) throws IOException {
     this.folder = Files.createDirectories(folder);
     Path settings =
         Files.writeString(
@@ -41,11 +71,10 @@ final class KafkaConnect implements AutoCloseable {
             listeners=http://127.0.0.1:%d
             key.converter=org.apache.kafka.connect.json.JsonConverter
             value.converter=org.apache.kafka.connect.json.JsonConverter
-            offset.storage.file.filename=%s
-            offset.flush.interval.ms=3600000
             plugin.discovery=service_load
+            %s
             """
-                .formatted(brokers, port, folder.resolve("offsets")));
+                .formatted(brokers, port, delivery.settings.replace("FOLDER", folder.toString())));
     command =
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -54,7 +83,7 @@ final class KafkaConnect implements AutoCloseable {
             "-XX:TieredStopAtLevel=1",
             "-cp",
             jars() + "/*",
-            "org.apache.kafka.connect.cli.ConnectStandalone",
+            "org.apache.kafka.connect.cli." + delivery.program,
             settings.toString());
     start();
     Runtime.getRuntime().addShutdownHook(killOnExit);
@@ -70,7 +99,7 @@ final class KafkaConnect implements AutoCloseable {
     return jars;
   }
 
-  /** It keeps its offsets over a restart, but not its connectors. */
+  /** A standalone worker keeps its offsets over a restart, but not its connectors. */
   void start() {
     worker = Daemon.start(command, folder.resolve("log"));
     await()
@@ -87,7 +116,12 @@ final class KafkaConnect implements AutoCloseable {
     worker.kill();
   }
 
-  void call(String method, String path, Map<String, String> body) {
+  /** A worker refuses calls while it starts or ends tasks. */
+  void callUntilTaken(String method, String path, Map<String, String> body) {
+    Pipeline.eventually().untilAsserted(() -> call(method, path, body));
+  }
+
+  private void call(String method, String path, Map<String, String> body) {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
             .header("Content-Type", "application/json")

@@ -5,7 +5,10 @@ import static org.awaitility.Awaitility.await;
 import dev.furrow.acceptance.TestCluster;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Futures;
+import dev.furrow.local.Cable;
 import dev.furrow.local.KafkaBroker;
+import dev.furrow.local.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +18,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -26,16 +31,20 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** PostgreSQL, Debezium, Kafka and Furrow as real processes, shared by the tests of one class. */
 final class Pipeline implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
+  private static final String TRANSACTIONAL_ID = "producer.override.transactional.id";
+
   final TestCluster cluster;
   Postgres database;
   KafkaBroker broker;
   KafkaConnect connect;
   FurrowClient client;
 
+  private final KafkaConnect.Delivery delivery;
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
 
-  Pipeline(TestCluster cluster) {
+  Pipeline(TestCluster cluster, KafkaConnect.Delivery delivery) {
     this.cluster = cluster;
+    this.delivery = delivery;
   }
 
   /** The limit only ends a test that would hang. */
@@ -52,6 +61,8 @@ final class Pipeline implements BeforeAllCallback, AfterEachCallback, AfterAllCa
     Map<String, String> all = new HashMap<>(address(name, schema));
     all.put("heartbeat.interval.ms", "1000");
     all.put("heartbeat.action.query", "SELECT furrow.heartbeat()");
+    all.put("exactly.once.support", "required");
+    all.put(TRANSACTIONAL_ID, "furrow");
     all.put("notification.enabled.channels", "sink");
     all.put("notification.sink.topic.name", name + ".notifications");
     all.put("skipped.operations", "none");
@@ -88,23 +99,45 @@ final class Pipeline implements BeforeAllCallback, AfterEachCallback, AfterAllCa
   /** Returns once it has taken any snapshot, and follows the database's log. */
   void run(Map<String, String> settings) {
     String name = settings.get("slot.name");
-    connect.call("PUT", "/connectors/" + name + "/config", settings);
+    Map<String, String> taken = new HashMap<>(settings);
+    if (delivery == KafkaConnect.Delivery.AT_LEAST_ONCE) {
+      taken.remove(TRANSACTIONAL_ID);
+    }
+    connect.callUntilTaken("PUT", "/connectors/" + name + "/config", taken);
     awaitStreaming(name);
   }
 
   void stop(String name) {
-    connect.call("PUT", "/connectors/" + name + "/stop", Map.of());
+    connect.callUntilTaken("PUT", "/connectors/" + name + "/stop", Map.of());
     awaitRow("SELECT 1 FROM pg_replication_slots WHERE slot_name = '%s' AND NOT active", name);
   }
 
   /** The stopped connector has lost its offsets and its slot, and so takes another snapshot. */
   void resumeFromNothing(String name) {
-    // The worker refuses until the connector's task has ended.
-    eventually()
-        .untilAsserted(() -> connect.call("DELETE", "/connectors/" + name + "/offsets", Map.of()));
+    connect.callUntilTaken("DELETE", "/connectors/" + name + "/offsets", Map.of());
     database.sql("SELECT pg_drop_replication_slot('%s')".formatted(name));
-    connect.call("PUT", "/connectors/" + name + "/resume", Map.of());
+    connect.callUntilTaken("PUT", "/connectors/" + name + "/resume", Map.of());
     awaitStreaming(name);
+  }
+
+  /** Starts a second broker for a topic, and returns the cable through which clients reach it. */
+  Cable createOnSecondBroker(String topic) throws IOException {
+    int port = Ports.freeRange(KafkaBroker.PORTS + 1);
+    int cablePort = port + KafkaBroker.PORTS;
+    Cable cable = keep(new Cable(cablePort, port));
+    int controllerPort = Integer.parseInt(broker.address().replaceFirst(".*:", "")) + 1;
+    KafkaBroker second =
+        broker.addSecond(
+            cluster.dir().resolve("second-broker"),
+            port,
+            controllerPort,
+            Map.of("advertised.listeners", "PLAINTEXT://127.0.0.1:" + cablePort));
+    started.push(() -> second.process().kill());
+    try (Admin admin = broker.admin()) {
+      NewTopic placed = new NewTopic(topic, Map.of(0, List.of(KafkaBroker.SECOND_ID)));
+      Futures.await(admin.createTopics(List.of(placed)).all());
+    }
+    return cable;
   }
 
   long recordsIn(String topic) {
@@ -142,7 +175,7 @@ final class Pipeline implements BeforeAllCallback, AfterEachCallback, AfterAllCa
             FurrowClient.connect(
                 String.join(",", cluster.nodes().urls()), cluster.nodes().token()));
     broker = keep(KafkaBroker.creatingTopics(cluster.dir().resolve("broker")));
-    connect = keep(new KafkaConnect(cluster.dir().resolve("connect"), broker.address()));
+    connect = keep(new KafkaConnect(cluster.dir().resolve("connect"), broker.address(), delivery));
   }
 
   private <T extends AutoCloseable> T keep(T part) {

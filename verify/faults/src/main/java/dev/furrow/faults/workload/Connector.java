@@ -43,6 +43,7 @@ final class Connector implements AutoCloseable {
     return """
         topic: %s, format: debezium, connector: {topic.prefix: %s, heartbeat.interval.ms: 1000, \
         heartbeat.action.query: "SELECT furrow.heartbeat()", \
+        exactly.once.support: required, producer.override.transactional.id: furrow, \
         notification.enabled.channels: sink, notification.sink.topic.name: %s, skipped.operations: none, \
         event.converting.failure.handling.mode: fail, decimal.handling.mode: string, \
         value.converter: org.apache.kafka.connect.json.JsonConverter, \

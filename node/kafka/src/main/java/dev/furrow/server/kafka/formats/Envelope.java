@@ -7,6 +7,7 @@ import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.ChangeStamp.Kind;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -75,8 +76,13 @@ record Envelope(JsonNode tree) {
     return text("connector").equals("postgresql") ? Kind.INSERTION : Kind.CHANGE;
   }
 
-  /** Null for a record that has not passed through the database's log, since it shows nothing. */
-  @Nullable Heartbeat heartbeat(Connector connector) {
+  /**
+   * Null for a record that has not passed through the database's log, since it shows nothing.
+   *
+   * @param inRow gives the report of any database but PostgreSQL
+   */
+  @Nullable Heartbeat heartbeat(
+      Connector connector, Supplier<@Nullable List<Heartbeat.Unlogged>> inRow) {
     boolean isInLogOrder =
         switch (op()) {
           case "c", "u", "d" -> true;
@@ -90,11 +96,12 @@ record Envelope(JsonNode tree) {
     return new Heartbeat(
         madeAt(),
         timeIn(tree),
+        !text("connector").equals("postgresql"),
         text("connector").equals("postgresql")
             ? Heartbeat.reportOn(
                 table -> connector.isOfTable(text("db") + "." + table),
                 tree.path("message").path("prefix").asString(""))
-            : List.of());
+            : inRow.get());
   }
 
   /** Oracle's own time is that of the statement. */

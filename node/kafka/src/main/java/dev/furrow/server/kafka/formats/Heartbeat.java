@@ -12,9 +12,11 @@ import tools.jackson.databind.JsonNode;
  *
  * @param committedAt by the database's clock. All that was committed by then has been sent.
  * @param sentAt by the connector's clock
+ * @param isRow whether it is the change of a table, as in any database but PostgreSQL
  * @param unlogged what it reports of a table; null if it should report on that, and does not
  */
-public record Heartbeat(long committedAt, long sentAt, @Nullable List<Unlogged> unlogged) {
+public record Heartbeat(
+    long committedAt, long sentAt, boolean isRow, @Nullable List<Unlogged> unlogged) {
   /**
    * The last thing that may have changed rows without a record.
    *

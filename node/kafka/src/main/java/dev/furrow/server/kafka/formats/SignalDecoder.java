@@ -3,10 +3,13 @@ package dev.furrow.server.kafka.formats;
 import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.RowReader;
+import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.kafka.client.Assignment;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -34,8 +37,11 @@ public final class SignalDecoder implements AutoCloseable {
       boolean isOfSnapshot,
       long sentAt) {}
 
+  private static final String AFTER = "after";
+
   private final @Nullable SchemaRegistry registry;
   private final RecordFormat format;
+  private final RecordFormat heartbeatRows;
 
   public SignalDecoder(Assignment assignment, String topic, Map<String, String> properties) {
     KafkaSettings kafka = assignment.kafka();
@@ -44,11 +50,35 @@ public final class SignalDecoder implements AutoCloseable {
             ? null
             : new SchemaRegistry(kafka.schemaRegistry(), topic, properties);
     format = new RecordFormat(assignment, RowReader.Scope.ENTITY, registry);
+    // As a key it is the one column that a row needs, in any encoding and type.
+    RowReader reader =
+        new RowReader(
+            TableSchema.view(0, "heartbeat", Connector.UNLOGGED_AT, List.of()),
+            RowReader.Scope.ENTITY);
+    reader.alias(Connector.UNLOGGED_AT.toUpperCase(Locale.ROOT), Connector.UNLOGGED_AT);
+    heartbeatRows = new RecordFormat(assignment, reader, registry).ofEnvelopes(AFTER);
   }
 
   /** See {@link Envelope#heartbeat}. Throws BAD_INPUT for a record that is no change. */
   public @Nullable Heartbeat heartbeat(ByteBuffer value, Connector connector) {
-    return new Envelope(format.outline(value).tree()).heartbeat(connector);
+    RecordOutline outline = format.outline(value);
+    return new Envelope(outline.tree()).heartbeat(connector, () -> reportInRow(outline));
+  }
+
+  /** Null if the heartbeat's row does not say when rows last may have changed unlogged. */
+  private @Nullable List<Heartbeat.Unlogged> reportInRow(RecordOutline outline) {
+    if (!outline.tree().path(AFTER).isObject()) {
+      return null;
+    }
+    try {
+      String text = heartbeatRows.read(outline.rows().apply(AFTER)).entityText();
+      long at = Math.multiplyExact(Long.parseLong(text), Times.MILLISECOND);
+      return at == 0
+          ? List.of()
+          : List.of(new Heartbeat.Unlogged("", at, "was reported by the heartbeat's query"));
+    } catch (FurrowException | NumberFormatException | ArithmeticException _) {
+      return null;
+    }
   }
 
   /** Throws BAD_INPUT for any other record, which may have been one. */

@@ -17,8 +17,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -163,14 +166,20 @@ final class ConnectorWatch implements AutoCloseable {
 
   private void readToEnd(SignalTopic topic, java.util.function.Consumer<ByteBuffer> reader) {
     Consumer<ByteBuffer, ByteBuffer> consumer = topic.open();
-    Map<TopicPartition, Long> ends = consumer.endOffsets(consumer.assignment());
+    Map<TopicPartition, Long> ends = topic.ends();
     if (consumer.partitionsFor(topic.name).size() != ends.size()) {
       throw FurrowException.unavailable(topic.name + " has gained partitions");
     }
+    long begunAt = System.nanoTime();
     while (ends.entrySet().stream()
         .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
       if (closed) {
         throw FurrowException.unavailable("the reader has stopped");
+      }
+      if (System.nanoTime() - begunAt > SILENCE_NANOS) {
+        report(
+            "the table is stale until %s is read, and its open transactions have ended"
+                .formatted(topic.name));
       }
       topic.poll().forEach(reader);
     }
@@ -211,6 +220,8 @@ final class ConnectorWatch implements AutoCloseable {
     final SignalDecoder decoder;
     private final String name;
     private @Nullable Consumer<ByteBuffer, ByteBuffer> consumer;
+    private @Nullable Consumer<ByteBuffer, ByteBuffer> prober;
+    private @Nullable Topic topic;
 
     SignalTopic(String name) {
       this.name = name;
@@ -220,14 +231,24 @@ final class ConnectorWatch implements AutoCloseable {
     Consumer<ByteBuffer, ByteBuffer> open() {
       if (consumer == null) {
         TopicDescription found = describe();
-        consumer =
-            clients.follower(Topic.of(assignment, found.topicId(), found.partitions().size()));
+        topic = Topic.of(assignment, found.topicId(), found.partitions().size());
+        consumer = clients.follower(topic);
         consumer.assign(
             found.partitions().stream()
                 .map(one -> new TopicPartition(name, one.partition()))
                 .toList());
       }
       return consumer;
+    }
+
+    /** With uncommitted records, since a heartbeat's commit may reach its own partition first. */
+    Map<TopicPartition, Long> ends() {
+      Set<TopicPartition> partitions = open().assignment();
+      if (prober == null) {
+        prober = clients.sampler(requireNonNull(topic));
+        prober.assign(partitions);
+      }
+      return prober.endOffsets(partitions);
     }
 
     private TopicDescription describe() {
@@ -257,9 +278,9 @@ final class ConnectorWatch implements AutoCloseable {
     @Override
     public void close() {
       decoder.close();
-      if (consumer != null) {
-        consumer.close(CloseOptions.timeout(Duration.ZERO));
-      }
+      Stream.of(consumer, prober)
+          .filter(Objects::nonNull)
+          .forEach(client -> client.close(CloseOptions.timeout(Duration.ZERO)));
     }
   }
 }

@@ -66,17 +66,27 @@ final class UnloggedChanges {
    * @param resetAt when the last snapshot or truncation began, by the connector's clock
    */
   @Nullable String objection(Heartbeat beat, long resetAt) {
+    if (beat.unlogged() == null && beat.isRow()) {
+      return "the heartbeats' row has no number in `%s`, so the table is stale; set the heartbeat up as docs/guides/kafka.md says"
+          .formatted(Connector.UNLOGGED_AT);
+    }
     if (beat.unlogged() == null) {
       return "the heartbeats say nothing of %s, so the table is stale; run `SELECT furrow.follow('%1$s')` from deploy/postgres-heartbeat.sql, with the connector's publication, and have the connector take a snapshot"
           .formatted(connector.table());
     }
-    if (connector.schemaChanges() != null) {
-      return statements.fault() instanceof String fault
-          ? fault
-          : firstSince(resetAt, statements.changes(), 0, "ALTER TABLE /* furrow.vouch */ %s");
-    }
     skew = Math.min(skew, beat.sentAt() - beat.committedAt());
-    return firstSince(resetAt, beat.unlogged(), skew, "SELECT furrow.vouch('%s')");
+    if (connector.schemaChanges() != null && objectionOfStatements(resetAt) instanceof String why) {
+      return why;
+    }
+    String vouching =
+        beat.isRow() ? "UPDATE heartbeat SET unlogged_at = 0" : "SELECT furrow.vouch('%s')";
+    return firstSince(resetAt, beat.unlogged(), skew, vouching);
+  }
+
+  private @Nullable String objectionOfStatements(long resetAt) {
+    return statements.fault() instanceof String fault
+        ? fault
+        : firstSince(resetAt, statements.changes(), 0, "ALTER TABLE /* furrow.vouch */ %s");
   }
 
   private @Nullable String firstSince(

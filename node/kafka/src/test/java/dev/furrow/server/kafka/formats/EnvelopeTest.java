@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
+import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.SourceDefinition;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.parse.DefinitionParser;
@@ -134,6 +135,30 @@ class EnvelopeTest {
                   77,
                   0,
                   0));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHeartbeatsRowSaysWhenRowsChangedUnlogged(Encoding encoding) throws IOException {
+    Assignment assignment = assignment(encoding);
+    Connector connector = requireNonNull(assignment.table().connector());
+    String beat = change("u", OLD, OLD, "'connector':'oracle','lsn':77");
+    try (SignalDecoder signals = new SignalDecoder(assignment, "beats", Map.of())) {
+      assertThat(signals.heartbeat(encode(encoding, beat), connector).unlogged()).isNull();
+    }
+
+    String column = encoding == Encoding.JSON ? "UNLOGGED_AT" : "unlogged_at";
+    registry.put("/schemas/ids/1", AVRO.replace("amount", column));
+    registry.put("/schemas/ids/3", PROTO.replace("amount", column));
+    try (SignalDecoder signals = new SignalDecoder(assignment, "beats", Map.of())) {
+      // Avro's bytes have no names.
+      String reporting = encoding == Encoding.AVRO ? beat : beat.replace("amount", column);
+      assertThat(signals.heartbeat(encode(encoding, reporting), connector).unlogged())
+          .extracting(Heartbeat.Unlogged::at)
+          .containsExactly(9_000_000L);
+      String clean = reporting.replace(":9000", ":0");
+      assertThat(signals.heartbeat(encode(encoding, clean), connector).unlogged()).isEmpty();
     }
   }
 

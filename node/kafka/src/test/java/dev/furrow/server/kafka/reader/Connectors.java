@@ -6,6 +6,7 @@ public final class Connectors {
       """
       topic.prefix: db, heartbeat.interval.ms: 1000, notification.enabled.channels: sink, \
       heartbeat.action.query: 'SELECT furrow.heartbeat()', \
+      exactly.once.support: required, producer.override.transactional.id: furrow, \
       notification.sink.topic.name: notes, skipped.operations: none, decimal.handling.mode: string, \
       event.converting.failure.handling.mode: fail, connector.class: io.debezium.connector.postgresql.PostgresConnector""";
 

@@ -1,0 +1,62 @@
+package dev.furrow.acceptance.debezium;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What {@code deploy/postgres-heartbeat.sql} reports of changes that two heartbeats enclose. */
+class HeartbeatScriptTest {
+  @AutoClose private static Postgres database;
+  private static String script;
+
+  @BeforeAll
+  static void start() throws IOException {
+    database = new Postgres();
+    script = Files.readString(Path.of("../../deploy/postgres-heartbeat.sql"));
+    database.sql(
+        """
+        CREATE ROLE owner; CREATE ROLE copier; GRANT ALL ON DATABASE postgres TO owner;
+        CREATE PUBLICATION dbz_publication FOR ALL TABLES WITH (publish_via_partition_root)""");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | owner  | ALTER TABLE low REPLICA IDENTITY DEFAULT; ALTER TABLE low REPLICA IDENTITY FULL    | if only for a while
+          true  | copier | ALTER TABLE t ENABLE ROW LEVEL SECURITY; ALTER TABLE t DISABLE ROW LEVEL SECURITY  | if only for a while
+          true  | owner  | ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; ALTER TABLE t NO FORCE ROW LEVEL SECURITY | if only for a while
+          true  | owner  | ALTER TABLE t ENABLE ROW LEVEL SECURITY                                            |
+          true  | copier | GRANT SELECT ON t TO copier; ALTER TABLE t ADD remark text                         |
+          false | owner  | ALTER TABLE low REPLICA IDENTITY DEFAULT; ALTER TABLE low REPLICA IDENTITY FULL    | a superuser must create
+          false | owner  | INSERT INTO t VALUES (1); DELETE FROM t; VACUUM ANALYZE t                          |
+          """)
+  void aChangeThatIsPutBackIsReported(boolean isWatched, String role, String sql, String report) {
+    String asOwner = "SET client_min_messages = error; SET ROLE owner; SET search_path = furrow;";
+    database.sql("DROP SCHEMA IF EXISTS furrow CASCADE;" + asOwner + script);
+    if (isWatched) {
+      database.sql(script);
+    }
+    database.sql(
+        asOwner
+            + """
+            CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
+            CREATE TABLE low PARTITION OF t DEFAULT; SELECT follow('t'); SELECT vouch('t');
+            GRANT USAGE ON SCHEMA furrow TO copier; GRANT EXECUTE ON FUNCTION heartbeat TO copier""");
+    String beat = "SET SESSION AUTHORIZATION %s; SELECT furrow.heartbeat()".formatted(role);
+    database.sql(beat);
+
+    database.sql(asOwner + sql);
+    database.sql(beat);
+
+    String changes = database.sql("SELECT changes FROM furrow.followed").getFirst();
+    assertThat(changes).contains(report == null ? "{}" : report);
+  }
+}
