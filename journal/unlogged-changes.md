@@ -45,8 +45,8 @@ Of 23 cases against SQL, the 12 with logged changes or harmless DDL were right, 
 The connector publishes each statement, so `SchemaLog` reads those, and needs nothing in the database. It goes by words and not by a grammar, so it counts whatever it does not know to be harmless. A snapshot's `CREATE TABLE` shows a cascade.
 Ten of the 11 are now marked, and the 12 stay right. For the last the connector only logs a warning and sends nothing, so no reader can know. That run was a script, and the suite has only `SchemaLogTest`.
 
-The server's own setting can be seen, so the heartbeat's query now writes the time into its row's `unlogged_at` while that is not `ROW`.
-A session's setting can't: it may last a millisecond, and `performance_schema` shows only live sessions. A trigger sees it, so the reference gives one that refuses the change.
+The server's own setting can be seen, so the heartbeat's query now writes the time into its row's `unlogged_at` while that is not `ROW`. With the real connector, three seconds of `STATEMENT` left the table stale until a snapshot, after which it equalled SQL.
+A session's setting can't: it may last a millisecond, and `performance_schema` shows only live sessions. A trigger sees it, so the reference gives one that refuses the change. It did so under both `STATEMENT` and `sql_log_bin = 0`.
 
 ## Oracle and SQL Server
 
@@ -67,7 +67,7 @@ Heartbeats passed while the table's changes waited in the producer. With a secon
 
 The price is distributed workers, and that one unreachable broker stops all of a connector's tables.
 
-**Two traps.** A standalone worker takes `exactly.once.support: required` and ignores it. So `apply` also asks for a transactional id, with which such a worker's producer can't send.
+**Two traps.** A standalone worker takes `exactly.once.support: required` and ignores it. So `apply` also asks for a transactional id, with which such a worker's producer can't send. Its task then failed at the start, with no record sent.
 And a commit reaches its partitions one by one, so a heartbeat could show before a notification of its own transaction. The ends of the notifications and the DDL now count uncommitted records. With an open transaction there, the old reader stayed current.
 
 **Tests.** The `UNLOGGED` cases of `DebeziumChangesTest`, and three migrations that must stay unmarked.

@@ -83,6 +83,7 @@ def deals(client: furrow.Client) -> None:
     bills = {"paid": {"type": "long", "path": "bill.paid"}, "mcc": {"type": "long", "path": "shop.mcc"}}
     views = [
         {"name": "deals", "features": features, "optional": "*", "ignore": list(TYPES)},
+        {"name": "plain", "features": {"paid": "long"}},
         {"name": "bills", "features": bills, "optional": ["mcc"], "ignore": ["paid"]},
     ]
     client.apply({"views": [view | one for one in views]})
@@ -146,6 +147,19 @@ def test_every_shape_may_be_larger_than_a_request(client: furrow.Client, shape: 
 def test_a_doubtful_shape_is_refused(client: furrow.Client, columns: dict[str, Any], cause: str) -> None:
     with pytest.raises(furrow.FurrowError, match=cause):
         client.ingest("bills@v1", pd.DataFrame({"dealer": [1, 2], "at": AT} | columns))
+
+
+@pytest.mark.parametrize(
+    "kind", [pa.string(), pa.large_string(), pa.string_view(), pa.dictionary(pa.int8(), pa.string())]
+)
+def test_a_word_of_deletion_in_a_flat_table_is_refused(client: furrow.Client, kind: pa.DataType) -> None:
+    def rows(*actions: str | None) -> pa.Table:
+        keys = [next(_keys)] * 3
+        return pa.table({"dealer": keys, "at": [AT] * 3, "paid": [1] * 3, "action": pa.array(actions, kind)})
+
+    client.ingest("plain@v1", rows("insert", None, "deletes"))
+    with pytest.raises(furrow.FurrowError, match=r"row 3.*such as delete"):
+        client.ingest("plain@v1", rows("insert", None, "Delete"))
 
 
 @pytest.mark.parametrize("shape", [pd.DataFrame, pd.json_normalize, pa.Table.from_pylist])

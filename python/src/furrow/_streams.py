@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute as pc
 from tqdm.auto import tqdm
 
 from furrow._encoding import (
@@ -89,13 +90,23 @@ def _arrow_body(table: pa.Table) -> Body:
     return Body(sink.getvalue().to_pybytes(), "application/vnd.apache.arrow.stream", table.num_rows)
 
 
+def _words_of_deletion(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
+    """All that a node needs of an undeclared column, besides its name. The rest is sent as nulls."""
+    if kind in (pa.string(), pa.large_string(), pa.string_view()):
+        texts = column.cast(pa.large_string())
+        is_word = pc.match_substring_regex(texts, "^(delete|remove)d?$", ignore_case=True)
+        if pc.any(is_word).as_py():
+            return pc.if_else(is_word, texts, None).cast(pa.string())
+    return pa.chunked_array([pa.nulls(len(column))])
+
+
 def _as_sent(name: str, column: pa.ChunkedArray, types: Mapping[str, str]) -> pa.ChunkedArray | None:
     """In one of the few types that a node takes as Arrow, or None if only JSON can spell it."""
     kind = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
     if pa.types.is_nested(kind):
         return None
     if name not in types and name not in _FLAGS:
-        return pa.chunked_array([pa.nulls(len(column))])  # Only its name matters.
+        return _words_of_deletion(column, kind)
     if pa.types.is_timestamp(kind) or kind == pa.date32():
         return column.cast(kind) if types.get(name) == "timestamp" else None
     if pa.types.is_integer(kind) and kind != pa.uint64():

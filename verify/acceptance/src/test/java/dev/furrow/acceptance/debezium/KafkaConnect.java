@@ -39,6 +39,8 @@ final class KafkaConnect implements AutoCloseable {
         status.storage.replication.factor=1
         status.storage.partitions=1
         scheduled.rebalance.max.delay.ms=0
+        session.timeout.ms=300000
+        producer.transaction.timeout.ms=900000
         """),
     /** It saves offsets only when it stops, so that a crash repeats all that came since. */
     AT_LEAST_ONCE(
