@@ -134,6 +134,7 @@ public final class Placer {
     Round round =
         new Round(
             catalog,
+            improve,
             shard -> positions.applyAsLong(shard) - watch(catalog.placement(shard)).perSecond / 2);
     List<PlacementStep> steps = new ArrayList<>();
     for (ShardPlacement placement : catalog.placements()) {
@@ -211,12 +212,14 @@ public final class Placer {
   /** One pass over the shards, in which each choice takes account of those before it. */
   private final class Round {
     private final Catalog catalog;
+    private final boolean improves;
     private final Primaries primaries;
     private final Set<String> handingOver = new HashSet<>();
     private @Nullable CopyPlacer copies;
 
-    Round(Catalog catalog, IntToLongFunction recentCuts) {
+    Round(Catalog catalog, boolean improves, IntToLongFunction recentCuts) {
       this.catalog = catalog;
+      this.improves = improves;
       this.primaries = new Primaries(catalog, roster, recentCuts);
     }
 
@@ -272,7 +275,8 @@ public final class Placer {
     /**
      * When all nodes are busy, each lags on some shard by turns, and a handover only adds to that.
      * So a primary that is merely late gives way to a node that is late nowhere, or else only once
-     * it has been outdone for a long time on end.
+     * it has been outdone for a long time on end. Requests follow the primaries and may make that
+     * node the late one, so beyond its share it takes only one a second.
      */
     private @Nullable String successor(ShardPlacement placement, Epoch epoch, Watch watch) {
       String abler =
@@ -284,12 +288,18 @@ public final class Placer {
         return abler;
       }
       watch.outdoneSince = requireNonNullElse(watch.outdoneSince, roster.now());
-      return roster.now().minus(watch.outdoneSince).compareTo(OUTDONE_FOR) >= 0
-          ? abler
-          : primaries.abler(
-              placement,
-              epoch,
-              node -> hasKeptUpFor(AT_EASE_AFTER, node) && !primaries.isLateAnywhere(node));
+      boolean isOutdone = roster.now().minus(watch.outdoneSince).compareTo(OUTDONE_FOR) >= 0;
+      String withRoom =
+          primaries.abler(
+              placement, epoch, node -> primaries.hasRoom(node) && (isOutdone || isAtEase(node)));
+      if (withRoom != null) {
+        return withRoom;
+      }
+      return isOutdone && improves && handingOver.add(abler) ? abler : null;
+    }
+
+    private boolean isAtEase(String node) {
+      return hasKeptUpFor(AT_EASE_AFTER, node) && !primaries.isLateAnywhere(node);
     }
 
     @Nullable PlacementStep reform(ShardPlacement placement, Watch watch, long cut) {

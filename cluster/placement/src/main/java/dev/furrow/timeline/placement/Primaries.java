@@ -28,6 +28,7 @@ final class Primaries {
   private final IntToLongFunction recentCuts;
   private final NameCounts led = new NameCounts();
   private @Nullable Set<String> late;
+  private long sound = -1;
 
   /**
    * @param recentCuts each shard's position half a second ago. What copies say beyond that differs
@@ -107,6 +108,18 @@ final class Primaries {
     String primary = epoch.primary();
     return !roster.holdsUpStreams(primary)
         && (roster.report(primary, shard) == null || holds(primary, shard, epoch.start()));
+  }
+
+  /** Whether it leads fewer shards than it would if one more node were out. */
+  boolean hasRoom(String node) {
+    if (sound < 0) {
+      sound =
+          catalog.nodes().stream()
+              .filter(one -> roster.isLive(one.name()) && !roster.isSlow(one.name()))
+              .filter(one -> !one.draining())
+              .count();
+    }
+    return led.of(node) * (sound - 1) < catalog.placements().size();
   }
 
   /** Whether one of the node's copies lags, or is still opening. */

@@ -147,6 +147,19 @@ public final class Roster {
     entries.computeIfAbsent(node, _ -> new Entry()).blamedUntil = now.plus(BLAMED_FOR);
   }
 
+  /**
+   * Forgets the missed nodes if they are half or more, since the listener itself is then cut off.
+   * Its links return one by one, and it would blame the node behind the last.
+   */
+  public void forgetIfCutOff(List<String> nodes) {
+    List<String> missed =
+        nodes.stream().filter(node -> silence(node).compareTo(MISSED_AFTER) > 0).toList();
+    if (2 * missed.size() >= nodes.size()) {
+      missed.forEach(entries::remove);
+      missed.forEach(slow::forget);
+    }
+  }
+
   /** Compares the cluster's nodes with each other. Call this several times a second. */
   public void review(List<String> nodes) {
     slow.review(

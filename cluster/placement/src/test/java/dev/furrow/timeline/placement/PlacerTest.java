@@ -280,6 +280,34 @@ class PlacerTest {
   }
 
   @Test
+  void primariesDoNotGoRoundAsAHerdWhereLeadingMakesANodeLate() {
+    var cluster = new PlacedCluster(3, 0, 12);
+    cluster.write();
+    cluster.isLate = (node, shard) -> node.equals("n0") || (node.equals("n1") && shard == 0);
+    cluster.run(ofSeconds(2));
+    cluster.isLate = (node, _) -> cluster.led(node) > 6;
+    cluster.run(ofSeconds(60));
+
+    assertThat(spread(cluster, cluster::led)).isZero();
+    assertThat(cluster.placements().stream().mapToInt(shard -> shard.epochNumber() - 1).sum())
+        .as("hand-overs")
+        .isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void aNodeThatAloneKeepsUpTakesMoreThanItsShareOneShardAtATime() {
+    var cluster = new PlacedCluster(3, 0, 12);
+    cluster.write();
+    cluster.isLate = (node, _) -> !node.equals("n2");
+    cluster.run(ofSeconds(9));
+    assertThat(cluster.led("n2")).isEqualTo(6);
+    cluster.run(ofSeconds(3));
+    assertThat(cluster.led("n2")).isBetween(7L, 9L);
+    cluster.run(ofSeconds(6));
+    assertThat(cluster.led("n2")).isEqualTo(12);
+  }
+
+  @Test
   void afterARestartOfAllNodesEachShardGetsOnePrimaryAndEachNodeItsShare() {
     var cluster = new PlacedCluster(3, 0, 12);
     cluster.write();

@@ -50,7 +50,9 @@ final class LeaderWatch {
 
   void step() {
     time.advance();
-    members.review(Voter.nodesOf(group.voters()));
+    List<String> nodes = Voter.nodesOf(group.voters());
+    members.forgetIfCutOff(nodes);
+    members.review(nodes);
     Map<String, Symptom> slow = slowNodes();
     // One that this member does not hear may be sound, so Raft's own vote must settle that.
     if (group.heardLeader() instanceof String leader
