@@ -4,6 +4,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Numbers;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the values of a manifest into a score. It may be shared between threads. */
 public interface Scorer extends AutoCloseable {
@@ -33,9 +34,9 @@ public interface Scorer extends AutoCloseable {
     return List.of();
   }
 
-  /** Whether scoring waits for another process, and so must keep off an event loop. */
-  default boolean waits() {
-    return false;
+  /** Null unless scoring waits for another process, and so must keep off an event loop. */
+  default @Nullable OwnProcess ownProcess() {
+    return null;
   }
 
   /** Whether its exporter is known to lose what the trained model does with a null. */

@@ -2,15 +2,19 @@ package dev.furrow.scorers.onnx;
 
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.scorers.OwnProcess;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * A model that runs in a {@link ModelProcess}, a row at a time. The next row after a crash starts
  * another. A node keeps only so many, and stops the one that was used least lately to make room.
  */
-final class IsolatedModel implements AutoCloseable {
+final class IsolatedModel implements OwnProcess, AutoCloseable {
+  /** A third of what a score may take. */
+  private static final long SLOW_ROW_NANOS = Duration.ofMillis(5).toNanos();
+
   /** For the processes' limits together. Two may run whatever their size. */
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -33,7 +40,9 @@ final class IsolatedModel implements AutoCloseable {
   private final int length;
   private final ReentrantLock lock = new ReentrantLock(true);
   private volatile long usedAt = System.nanoTime();
-  private @Nullable ModelProcess process;
+  private final AtomicLong slowNanos = new AtomicLong();
+  private volatile @Nullable ModelProcess process;
+  private boolean wasSlow;
   private boolean closed;
 
   IsolatedModel(OnnxSession.Signature signature, byte[] file) {
@@ -69,10 +78,35 @@ final class IsolatedModel implements AutoCloseable {
         throw FurrowException.unavailable("the model was unloaded; try again");
       }
       usedAt = System.nanoTime();
-      return (process != null && process.isAlive() ? process : restart()).score(row);
+      return timed(process instanceof ModelProcess own && own.isAlive() ? own : restart(), row);
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Asking for a process's time costs more than a usual row, so it follows only a slow one. */
+  private double timed(ModelProcess running, double[] row) {
+    long usedBefore = wasSlow ? running.cpuNanos() : 0;
+    long began = System.nanoTime();
+    try {
+      return running.score(row);
+    } finally {
+      boolean isSlow = System.nanoTime() - began > SLOW_ROW_NANOS;
+      if (wasSlow && isSlow) {
+        slowNanos.addAndGet(Math.max(0, running.cpuNanos() - usedBefore));
+      }
+      wasSlow = isSlow;
+    }
+  }
+
+  @Override
+  public OptionalLong id() {
+    return process instanceof ModelProcess own ? OptionalLong.of(own.id()) : OptionalLong.empty();
+  }
+
+  @Override
+  public long takeSlowNanos() {
+    return slowNanos.getAndSet(0);
   }
 
   @Override
@@ -137,8 +171,8 @@ final class IsolatedModel implements AutoCloseable {
   }
 
   private void stop() {
-    if (process != null) {
-      process.close();
+    if (process instanceof ModelProcess own) {
+      own.close();
       process = null;
     }
     synchronized (RUNNING) {

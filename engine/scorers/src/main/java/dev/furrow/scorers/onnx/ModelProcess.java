@@ -111,6 +111,15 @@ final class ModelProcess implements AutoCloseable {
         });
   }
 
+  long id() {
+    return process.pid();
+  }
+
+  /** 0 once it has ended. */
+  long cpuNanos() {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+
   boolean isAlive() {
     return process.isAlive();
   }

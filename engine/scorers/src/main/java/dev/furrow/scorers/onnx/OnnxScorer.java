@@ -3,6 +3,7 @@ package dev.furrow.scorers.onnx;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.furrow.catalog.models.Predictor;
 import dev.furrow.core.Numbers;
+import dev.furrow.scorers.OwnProcess;
 import dev.furrow.scorers.Scorer;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;
@@ -32,7 +33,7 @@ public final class OnnxScorer implements Scorer {
   private final int width;
   private final ToDoubleFunction<double[]> run;
   private final Runnable unload;
-  private final boolean isolated;
+  private final @Nullable OwnProcess ownProcess;
   private final boolean guessesAtNulls;
   private final String failureOnZeros;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -41,7 +42,7 @@ public final class OnnxScorer implements Scorer {
     this.width = width;
     run = inJava::score;
     unload = () -> TREE_ROOM.release(inJava.trees().kib());
-    isolated = false;
+    ownProcess = null;
     guessesAtNulls = OnnxScreen.guessesAtNulls(model);
     failureOnZeros = "";
   }
@@ -55,18 +56,20 @@ public final class OnnxScorer implements Scorer {
       ModelProcess.Cost cost = trial.load(signature, new ByteArrayInputStream(file), file.length);
       failureOnZeros = cost.failure();
       int kib = (int) (cost.bytes() >> 10);
-      isolated =
+      boolean isolated =
           cost.nanosPerRow() > CHEAP_RUN.toNanos()
               || !PlainGraphs.isPlain(model)
               || !ROOM.tryAcquire(kib);
       if (isolated) {
         IsolatedModel apart = new IsolatedModel(signature, file);
         adopted = apart.adopt(trial);
+        ownProcess = apart;
         run = apart::score;
         unload = apart::close;
       } else {
         trial.close();
         OnnxSession session = openHere(signature, file, kib);
+        ownProcess = null;
         run = session::score;
         unload =
             () -> {
@@ -135,8 +138,8 @@ public final class OnnxScorer implements Scorer {
   }
 
   @Override
-  public boolean waits() {
-    return isolated;
+  public @Nullable OwnProcess ownProcess() {
+    return ownProcess;
   }
 
   @Override

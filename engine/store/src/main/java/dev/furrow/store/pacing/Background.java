@@ -72,6 +72,13 @@ public enum Background {
     }
   }
 
+  /** Has this thread pay for so much of a core, which another process has used on its behalf. */
+  public static void payFor(long nanos) {
+    if (nanos > 0 && OF_THREAD.get() instanceof Slice slice) {
+      slice.payFor(nanos);
+    }
+  }
+
   /** Lets this thread off what it has used since it last paid, which was no background work. */
   public static void forgive() {
     if (OF_THREAD.get() instanceof Slice slice) {
@@ -207,6 +214,11 @@ public enum Background {
         Thread.yield();
         owedNanos = (System.nanoTime() - now) / YIELDED_FOR_EACH_RUN;
       }
+    }
+
+    void payFor(long nanos) {
+      long now = System.nanoTime();
+      await(rank.cpu, rank.cpu.charge(nanos, now - nanos, now));
     }
 
     void payForDisk(long bytes) {

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
@@ -67,6 +68,16 @@ public final class Niceness {
     }
   }
 
+  /**
+   * Has a child process yield as a bulk thread does. One that such a thread starts already does.
+   */
+  public static void lowerChild(long processId) {
+    if (IS_PER_THREAD) {
+      int yielding = ofProcess() + YIELDING;
+      lowerAll(Long.toString(processId), _ -> yielding);
+    }
+  }
+
   /** The value of the process's first thread, which only waits for its end. */
   static int ofProcess() {
     return of((int) ProcessHandle.current().pid());
@@ -74,13 +85,17 @@ public final class Niceness {
 
   /** Makes each thread at least as nice as its name asks for. */
   static void lowerAll(ToIntFunction<String> byName) {
-    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+    lowerAll("self", byName);
+  }
+
+  private static void lowerAll(String process, ToIntFunction<String> byName) {
+    try (Stream<Path> threads = Files.list(Path.of("/proc", process, "task"))) {
       threads.forEach(
           thread ->
               lower(
                   Integer.parseInt(thread.getFileName().toString()),
                   byName.applyAsInt(nameOf(thread))));
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
       warn(e);
     }
   }

@@ -49,6 +49,16 @@ class BackgroundTest {
   }
 
   @Test
+  void aThreadWaitsForWhatAnotherProcessHasUsed() {
+    long began = System.nanoTime();
+    limit(UPKEEP.cpu(), 100 * MS);
+
+    UPKEEP.run(() -> false, () -> Background.payFor(30 * MS));
+
+    assertThat(System.nanoTime() - began).isGreaterThan(250 * MS);
+  }
+
+  @Test
   void workThatIsDueOrOfNoRankIsNeverHeldBack() {
     limit(UPKEEP.cpu(), 1);
 
@@ -98,6 +108,19 @@ class BackgroundTest {
         .isGreaterThanOrEqualTo(10);
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aChildProcessBecomesAsNiceAsABulkThread() throws Exception {
+    Process child = new ProcessBuilder("cat").start();
+    try {
+      Niceness.lowerChild(child.pid());
+      assertThat(niceValue(Long.toString(child.pid())))
+          .isEqualTo(inBulk(BackgroundTest::niceValue));
+    } finally {
+      child.destroy();
+    }
+  }
+
   /** For longer than any test takes. */
   private static void limit(Allowance allowance, double perSecond) {
     allowance.limitTo(perSecond, System.nanoTime());
@@ -119,6 +142,10 @@ class BackgroundTest {
   }
 
   private static int niceValue() throws IOException {
-    return Integer.parseInt(Files.readString(Path.of("/proc/thread-self/stat")).split(" ", -1)[18]);
+    return niceValue("thread-self");
+  }
+
+  private static int niceValue(String task) throws IOException {
+    return Integer.parseInt(Files.readString(Path.of("/proc", task, "stat")).split(" ", -1)[18]);
   }
 }

@@ -4,11 +4,14 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.core.FeatureNames;
 import dev.furrow.features.Plan;
+import dev.furrow.scorers.OwnProcess;
 import dev.furrow.scorers.Scorer;
 import dev.furrow.scorers.loading.Scorers;
 import dev.furrow.scorers.onnx.Trials;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.FairPool;
+import dev.furrow.store.pacing.Background;
+import dev.furrow.store.pacing.Niceness;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,15 +43,27 @@ public record LoadedModel(
     Plan plan = Plan.compile(catalog, spec);
     List<String> names = spec.features().stream().map(input -> input.label()).toList();
     Scorer scorer = Scorers.load(spec.model(), plan.refs(), plan::type, artifacts, trials);
+    FairPool threads = null;
+    if (scorer != null && scorer.ownProcess() instanceof OwnProcess process) {
+      process.id().ifPresent(Niceness::lowerChild);
+      threads = Workers.apart("model-" + spec.name(), 2);
+    }
     return new LoadedModel(
         plan,
         scorer,
         ReasonFinder.of(spec, scorer),
-        scorer != null && scorer.waits() ? Workers.apart("model-" + spec.name(), 2) : null,
+        threads,
         Feeds.of(catalog, plan),
         new ManifestRestrictions(spec.refs()),
         FeatureNames.of(names),
         names.stream().<SerializableString>map(SerializedString::new).toList());
+  }
+
+  /** Slow rows are bulk work, as long folds are. Call it on the model's own threads. */
+  public void payForSlowRows() {
+    if (scorer != null && scorer.ownProcess() instanceof OwnProcess process) {
+      Background.payFor(process.takeSlowNanos());
+    }
   }
 
   @Override

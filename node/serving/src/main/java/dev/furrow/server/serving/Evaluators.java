@@ -156,7 +156,12 @@ public final class Evaluators {
       return Futures.refusal(HeavyScores.refusal());
     }
     if (assessment.model().threads() instanceof FairPool own) {
-      return patiently(own, ticket, assessment::make, ifLive);
+      Function<Evaluator, Assessment.Answer> paid =
+          evaluator -> {
+            assessment.model().payForSlowRows();
+            return assessment.make(evaluator);
+          };
+      return patiently(own, ticket, paid, ifLive);
     }
     if (slowRequests.foreseenRefusal(ticket, subject) instanceof FurrowException refusal) {
       return Futures.refusal(refusal);
