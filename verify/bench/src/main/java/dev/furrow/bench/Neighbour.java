@@ -81,17 +81,39 @@ final class Neighbour implements Trouble {
     }
   }
 
-  /** So many callers in all, each of which repeats the request as soon as it has an answer. */
+  /**
+   * So many callers in all, each of which repeats the request as soon as it has an answer. They
+   * connect now, since their handshakes would stall this driver's other callers.
+   */
   List<Runnable> calling(int count, Request request) {
-    return callers(
-        count,
+    Habit habit =
         connection -> {
           byte[] bytes = connection.encode(request, token);
           while (true) {
             connection.write(bytes);
             count(connection.read());
           }
-        });
+        };
+    return IntStream.range(0, count).mapToObj(i -> connected(habit, nodeOf(i))).toList();
+  }
+
+  private Runnable connected(Habit habit, URI node) {
+    try {
+      PlainConnection first = new PlainConnection(node, tls, PATIENCE);
+      return () -> {
+        try (first) {
+          habit.indulge(first);
+        } catch (IOException _) {
+          keep(habit, node);
+        }
+      };
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private URI nodeOf(int caller) {
+    return nodes.get(caller % nodes.size());
   }
 
   /** The same, with a new connection for each request. */
@@ -129,9 +151,7 @@ final class Neighbour implements Trouble {
   }
 
   private List<Runnable> callers(int count, Habit habit) {
-    return IntStream.range(0, count)
-        .<Runnable>mapToObj(i -> () -> keep(habit, nodes.get(i % nodes.size())))
-        .toList();
+    return IntStream.range(0, count).<Runnable>mapToObj(i -> () -> keep(habit, nodeOf(i))).toList();
   }
 
   private void keep(Habit habit, URI node) {
