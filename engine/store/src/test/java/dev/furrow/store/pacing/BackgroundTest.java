@@ -114,7 +114,7 @@ class BackgroundTest {
     Process child = new ProcessBuilder("cat").start();
     try {
       Niceness.lowerChild(child.pid());
-      assertThat(niceValue(Long.toString(child.pid())))
+      assertThat(niceValueOf(Long.toString(child.pid())))
           .isEqualTo(inBulk(BackgroundTest::niceValue));
     } finally {
       child.destroy();
@@ -142,10 +142,10 @@ class BackgroundTest {
   }
 
   private static int niceValue() throws IOException {
-    return niceValue("thread-self");
+    return niceValueOf("thread-self");
   }
 
-  private static int niceValue(String task) throws IOException {
+  private static int niceValueOf(String task) throws IOException {
     return Integer.parseInt(Files.readString(Path.of("/proc", task, "stat")).split(" ", -1)[18]);
   }
 }
