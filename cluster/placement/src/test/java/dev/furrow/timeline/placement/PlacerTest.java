@@ -283,15 +283,15 @@ class PlacerTest {
   void primariesDoNotGoRoundAsAHerdWhereLeadingMakesANodeLate() {
     var cluster = new PlacedCluster(3, 0, 12);
     cluster.write();
+    cluster.afterEachChange =
+        () -> assertThat(List.of("n0", "n1", "n2")).allMatch(node -> cluster.led(node) <= 6);
     cluster.isLate = (node, shard) -> node.equals("n0") || (node.equals("n1") && shard == 0);
     cluster.run(ofSeconds(2));
     cluster.isLate = (node, _) -> cluster.led(node) > 6;
     cluster.run(ofSeconds(60));
 
     assertThat(spread(cluster, cluster::led)).isZero();
-    assertThat(cluster.placements().stream().mapToInt(shard -> shard.epochNumber() - 1).sum())
-        .as("hand-overs")
-        .isLessThanOrEqualTo(4);
+    assertThat(cluster.isAtRest()).isTrue();
   }
 
   @Test
