@@ -74,7 +74,7 @@ public enum Background {
 
   /** Has this thread pay for so much of a core, which another process has used on its behalf. */
   public static void payFor(long nanos) {
-    if (nanos > 0 && OF_THREAD.get() instanceof Slice slice) {
+    if (OF_THREAD.get() instanceof Slice slice) {
       slice.payFor(nanos);
     }
   }

@@ -43,16 +43,12 @@ public record LoadedModel(
     Plan plan = Plan.compile(catalog, spec);
     List<String> names = spec.features().stream().map(input -> input.label()).toList();
     Scorer scorer = Scorers.load(spec.model(), plan.refs(), plan::type, artifacts, trials);
-    FairPool threads = null;
-    if (scorer != null && scorer.ownProcess() instanceof OwnProcess process) {
-      process.id().ifPresent(Niceness::lowerChild);
-      threads = Workers.apart("model-" + spec.name(), 2);
-    }
+    boolean runsApart = scorer != null && scorer.ownProcess() != null;
     return new LoadedModel(
         plan,
         scorer,
         ReasonFinder.of(spec, scorer),
-        threads,
+        runsApart ? Workers.apart("model-" + spec.name(), 2) : null,
         Feeds.of(catalog, plan),
         new ManifestRestrictions(spec.refs()),
         FeatureNames.of(names),
@@ -62,7 +58,11 @@ public record LoadedModel(
   /** Slow rows are bulk work, as long folds are. Call it on the model's own threads. */
   public void payForSlowRows() {
     if (scorer != null && scorer.ownProcess() instanceof OwnProcess process) {
-      Background.payFor(process.takeSlowNanos());
+      long nanos = process.takeSlowNanos();
+      if (nanos > 0) {
+        process.id().ifPresent(Niceness::lowerChild);
+        Background.payFor(nanos);
+      }
     }
   }
 
