@@ -35,6 +35,6 @@ So these are now premises, which the recorder ticks off. After the last fault th
 | Test | Cause | Fix |
 |---|---|---|
 | `FurrowClientTest.nodesThatShed...`, 1 in 180 on busy cores | After 1,000 calls a busy key's calls go to two other copies, each with its own throttle. The test took one answer to mean that both had recovered | The second half asks for a quiet key, which keeps to one node |
-| `SlowElectionTest`, by reading | The lag began at a node's newest time, which can be older than the test's stopwatch. A heartbeat can also miss a shard that is starting | The lag begins at an instant stamped after the stopwatch started, and the watermark is awaited. The slack fell from 500 ms to 200 |
+| `SlowElectionTest`, by reading | The lag began at a node's newest time, which can be older than the test's stopwatch. A heartbeat can also miss a shard that is starting | The lag begins at an instant stamped after the stopwatch started, and the watermark is awaited. The slack fell from 500 ms to 200. With the old bug planted it failed one run of two, so it catches that only at times |
 | `ReliefTest`, by reading | A loop that loses its core looks saturated, and its crew then has no spare | It waits for a spare before the burst |
 | `UnfitLeaderTest`, by reading | It needs `strace`, which `.ci/run` did not install | It does now |
