@@ -20,6 +20,9 @@ public class ByTurns {
     void beat();
 
     long scoreBusy(int model);
+
+    /** Writes one shard's summaries again. */
+    void summarise();
   }
 
   static final com.sun.management.ThreadMXBean THREAD =
@@ -43,6 +46,8 @@ public class ByTurns {
       profile("start,event=cpu,interval=200us,cstack=no");
       if (kind.equals("busy")) {
         busyRound();
+      } else if (kind.equals("summaries")) {
+        summariesRound();
       } else {
         round(kind, Integer.getInteger("count", 2_000));
       }
@@ -136,6 +141,18 @@ public class ByTurns {
     if (LongStream.of(digests).distinct().count() > 1) {
       throw new AssertionError("the builds give other bits");
     }
+  }
+
+  static void summariesRound() {
+    long[] nanos = new long[builds.size()];
+    for (int turn = 0; turn < 10; turn++) {
+      for (int build = 0; build < builds.size(); build++) {
+        nanos[build] -= THREAD.getCurrentThreadCpuTime();
+        builds.get(build).summarise();
+        nanos[build] += THREAD.getCurrentThreadCpuTime();
+      }
+    }
+    System.out.println("summaries, ms of each build: " + LongStream.of(nanos).mapToObj(all -> all / 100_000 / 100.0).toList());
   }
 
   static double mean(long[][] nanos, int[] kept, int step) {

@@ -20,6 +20,8 @@ import java.util.stream.*;
 public class Scores implements ByTurns.Build {
   static final boolean CACHES = !Boolean.getBoolean("inMemory");
 
+  static final int PART = Integer.getInteger("part", -1);
+
   record Loaded(Plan plan, Scorer scorer) {}
 
   record Borrower(EntityKey key, ShardStore store) {}
@@ -46,16 +48,16 @@ public class Scores implements ByTurns.Build {
   }
 
   void open(Path node) throws Exception {
-    Bytes.Reader in = new Bytes.Reader(Files.readAllBytes(node.resolve("fed-catalog")));
-    in.int32();
-    in.int8();
-    now = in.int64();
-    in.int64();
-    for (int left = in.count(); left > 0; left--) {
-      in.count();
-      in.varint();
+    // The registry's own snapshot follows a header of unknown length.
+    byte[] snapshot = Files.readAllBytes(
+        Files.walk(node.resolve("timeline")).filter(file -> file.toString().matches(".*/snapshot\\.[0-9_]+")).findAny().get());
+    for (int at = 0; catalog == null; at++) {
+      try {
+        catalog = dev.furrow.registry.Registry.restore(Arrays.copyOfRange(snapshot, at, snapshot.length)).catalog();
+      } catch (RuntimeException notHere) {
+        Objects.checkIndex(at, 1000);
+      }
     }
-    catalog = Catalog.decode(in.sized());
     Storage storage = new Storage(1 << 30, 1, SegmentHook.NONE);
     storage.guardMerges(() -> false, Runnable::run);
     Thread.sleep(300);
@@ -70,7 +72,9 @@ public class Scores implements ByTurns.Build {
     for (Model model : catalog.models()) {
       ModelSpec spec = model.latest().spec();
       Plan plan = Plan.compile(catalog, spec);
-      if (plan.size() > 100 && !plan.hasParts() && plan.inputs().isEmpty()) {
+      if (PART >= 0 && plan.hasParts()) {
+        models.add(new Loaded(PlanPart.compile(catalog, plan.parts().get(PART).spec()), null));
+      } else if (PART < 0 && plan.size() > 100 && !plan.hasParts() && plan.inputs().isEmpty()) {
         Scorer scorer = Scorers.load(spec.model(), plan.refs(), plan::type, this::artifact, Trials.OF_HOLDERS);
         models.add(new Loaded(plan, scorer));
       }
@@ -191,6 +195,14 @@ public class Scores implements ByTurns.Build {
   public long scoreBusy(int modelNumber) {
     Plan plan = models.get(modelNumber % models.size()).plan;
     return digest(0, reader.read(plan, catalog, busy.store, busy.key, now, now, Inputs.NONE));
+  }
+
+  @Override
+  public void summarise() {
+    Summaries summaries = new Summaries(() -> catalog);
+    ShardStore store = stores.values().iterator().next();
+    long asOf = summaries.madeAt(store);
+    summaries.write(store, asOf, asOf + 7 * Times.HOUR);
   }
 
   static long digest(double score, Values values) {

@@ -2,6 +2,7 @@ package dev.furrow.features.expr;
 
 import dev.furrow.core.FieldType;
 import dev.furrow.features.exact.Rounding;
+import dev.furrow.store.block.Columns;
 import java.util.List;
 
 /** An expression that is true or false, and never null: a comparison with null is false. */
@@ -103,8 +104,23 @@ public interface Condition extends Expr {
 
     @Override
     public boolean test(ExpressionFrame frame) {
-      long key = Types.orderKey(operand.bits(frame), Types.orderMask(operand.type()));
-      return low <= key && key <= high;
+      return isWithin(operand.bits(frame), Types.orderMask(operand.type())) != 0;
+    }
+
+    @Override
+    public long bitsOfRows(RowsFrame rows, long wanted, long[] values) {
+      long nulls = operand.bitsOfRows(rows, wanted, values);
+      long orderMask = Types.orderMask(operand.type());
+      for (int row = 0, count = rows.count(); row < count; row++) {
+        values[row] = isWithin(values[row], orderMask) & (~nulls >>> row);
+      }
+      return 0;
+    }
+
+    /** 1 or 0, without a branch. */
+    private long isWithin(long bits, long orderMask) {
+      long key = Types.orderKey(bits, orderMask);
+      return 1 + (Columns.less(key, low) | Columns.less(high, key));
     }
   }
 

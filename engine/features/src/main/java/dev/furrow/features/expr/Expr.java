@@ -2,6 +2,7 @@ package dev.furrow.features.expr;
 
 import dev.furrow.core.FieldType;
 import dev.furrow.features.exact.Rounding;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,16 @@ public interface Expr {
   /** The value of an expression that is not a string, in the encoding of its type. */
   default long bits(ExpressionFrame frame) {
     throw new IllegalStateException("a string is not held in a long");
+  }
+
+  /**
+   * Sets the {@link #bits} of some rows, and returns those that are null. Values and nulls of other
+   * rows are undefined, as are the values of nulls.
+   *
+   * <p>The commonest steps override this with a loop of their own, which spares each row its calls.
+   */
+  default long bitsOfRows(RowsFrame rows, long wanted, long[] values) {
+    return rows.oneByOne(this, wanted, values);
   }
 
   /** The value of a string expression. */
@@ -50,6 +61,11 @@ public interface Expr {
     }
 
     @Override
+    public long bitsOfRows(RowsFrame rows, long wanted, long[] values) {
+      return rows.copy(slot, values);
+    }
+
+    @Override
     public @Nullable String text(ExpressionFrame frame) {
       return frame.textVariable(slot);
     }
@@ -60,6 +76,12 @@ public interface Expr {
     @Override
     public long bits(ExpressionFrame frame) {
       return value;
+    }
+
+    @Override
+    public long bitsOfRows(RowsFrame rows, long wanted, long[] values) {
+      Arrays.fill(values, value);
+      return 0;
     }
   }
 
@@ -110,6 +132,20 @@ public interface Expr {
     @Override
     public long bits(ExpressionFrame frame) {
       return (frame.holds(condition) ? then : otherwise).bits(frame);
+    }
+
+    @Override
+    public long bitsOfRows(RowsFrame rows, long wanted, long[] values) {
+      long holding = rows.holding(condition, wanted);
+      long nulls = otherwise.bitsOfRows(rows, wanted & ~holding, values) & ~holding;
+      long[] chosen = rows.borrow();
+      nulls |= then.bitsOfRows(rows, holding, chosen) & holding;
+      for (long rest = holding; rest != 0; rest &= rest - 1) {
+        int row = Long.numberOfTrailingZeros(rest);
+        values[row] = chosen[row];
+      }
+      rows.giveBack(chosen);
+      return nulls;
     }
 
     @Override
@@ -168,6 +204,16 @@ public interface Expr {
       long unit = Rounding.powerOfTen(Math.abs(places));
       long value = operand.bits(frame);
       return places < 0 ? value / unit : Arithmetic.product(value, unit, frame);
+    }
+
+    /** A literal is converted once. */
+    @Override
+    public long bitsOfRows(RowsFrame rows, long wanted, long[] values) {
+      if (wanted == 0 || !(operand instanceof Constant)) {
+        return rows.oneByOne(this, wanted, values);
+      }
+      Arrays.fill(values, bits(rows));
+      return rows.takeNull() ? wanted : 0;
     }
   }
 }

@@ -92,7 +92,21 @@ record TimePart(Unit unit, Expr time, long offset) implements Expr {
 
   @Override
   public long bits(ExpressionFrame frame) {
-    long local = time.bits(frame) + offset;
+    return of(time.bits(frame));
+  }
+
+  @Override
+  public long bitsOfRows(RowsFrame rows, long wanted, long[] values) {
+    long nulls = time.bitsOfRows(rows, wanted, values);
+    for (long rest = wanted; rest != 0; rest &= rest - 1) {
+      int row = Long.numberOfTrailingZeros(rest);
+      values[row] = of(values[row]);
+    }
+    return nulls;
+  }
+
+  private long of(long instant) {
+    long local = instant + offset;
     long day = Math.floorDiv(local, Times.DAY);
     long inDay = local - day * Times.DAY;
     return switch (unit) {

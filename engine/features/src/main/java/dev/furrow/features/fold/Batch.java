@@ -1,9 +1,10 @@
 package dev.furrow.features.fold;
 
 import dev.furrow.features.expr.Condition;
-import dev.furrow.features.expr.ExpressionFrame;
+import dev.furrow.features.expr.RowsFrame;
 import dev.furrow.store.NarrowColumns;
 import dev.furrow.store.Slice;
+import dev.furrow.store.block.Columns;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -17,7 +18,7 @@ final class Batch {
 
   private final UncodedTexts uncoded;
   private final NarrowColumns narrow = new NarrowColumns();
-  private final RowFrame frame = new RowFrame();
+  private final WordFrame frame = new WordFrame();
   private final long[] dead = new long[WORDS];
   private final int[] pieceStarts = new int[CAPACITY + 1];
   private final long[] piecePlaces = new long[CAPACITY];
@@ -139,16 +140,36 @@ final class Batch {
 
   /** The rows of a word for which a condition holds. */
   long test(Condition condition, int word) {
-    long rows = 0;
-    for (frame.row = word << 6; frame.row < Bits.endOf(word, size); frame.row++) {
-      rows |= (frame.holds(condition) ? 1L : 0L) << frame.row;
-    }
-    return rows;
+    return frame.holding(condition, frame.begin(word));
   }
 
-  /** One row at a time, as the variables of an expression. */
-  final class RowFrame extends ExpressionFrame {
-    int row;
+  /** The rows of one word at a time, as the variables of an expression. */
+  final class WordFrame extends RowsFrame {
+    private int word;
+    private int row;
+
+    /** Returns the word's rows. */
+    long begin(int next) {
+      word = next;
+      return Columns.rowBits(size, word);
+    }
+
+    @Override
+    protected int count() {
+      return Bits.endOf(word, size) - (word << 6);
+    }
+
+    @Override
+    protected void moveTo(int rowOfWord) {
+      row = (word << 6) + rowOfWord;
+    }
+
+    @Override
+    protected long copy(int slot, long[] values) {
+      FoldColumn column = ofSlot(slot);
+      column.copy(word << 6, count(), values);
+      return ~column.present(word);
+    }
 
     @Override
     protected long variable(int slot) {

@@ -102,27 +102,51 @@ final class FoldColumn {
   }
 
   /** Works out its values if they are not stored, once the batch has all its rows. */
-  void compute(Batch.RowFrame frame, int rows) {
+  void compute(Batch.WordFrame frame, int rows) {
     if (formula == null) {
       return;
     }
+    long[] values = frame.borrow();
     long usedBits = 0;
-    for (int row = 0; row < rows; row++) {
-      frame.row = row;
-      String text = isString ? formula.text(frame) : null;
-      long value = !isString ? formula.bits(frame) : text == null ? 0 : uncoded.code(text);
-      if (frame.takeNull() || (isString && text == null)) {
-        nulls[row >> 6] |= 1L << row;
-        hasNulls = true;
-        value = 0;
-      }
-      longs[row] = value;
-      ints()[start() + row] = (int) value;
-      usedBits |= value ^ (value >> 63);
+    for (int word = 0; word < Bits.words(rows); word++) {
+      long wanted = frame.begin(word);
+      long absent =
+          isString ? codeTexts(formula, frame, values) : formula.bitsOfRows(frame, wanted, values);
+      nulls[word] = absent & wanted;
+      hasNulls |= nulls[word] != 0;
+      usedBits |= keep(word, frame.count(), values);
     }
+    frame.giveBack(values);
     isNarrow &= usedBits < Block.NARROW && !isString;
     size = rows;
     widened = rows;
+  }
+
+  /** Returns the rows that are null. */
+  private long codeTexts(Expr texts, Batch.WordFrame frame, long[] codes) {
+    long absent = 0;
+    for (int row = 0; row < frame.count(); row++) {
+      frame.moveTo(row);
+      String text = texts.text(frame);
+      codes[row] = text == null ? 0 : uncoded.code(text);
+      absent |= frame.takeNull() || text == null ? 1L << row : 0;
+    }
+    return absent;
+  }
+
+  /** Takes a word's values, with 0 for a null, and returns the bits that their sizes use. */
+  private long keep(int word, int count, long[] values) {
+    int first = word << 6;
+    int[] ints = ints();
+    long absent = nulls[word];
+    long usedBits = 0;
+    for (int row = 0; row < count; row++) {
+      long value = values[row] & (((absent >>> row) & 1) - 1);
+      longs[first + row] = value;
+      ints[start() + first + row] = (int) value;
+      usedBits |= value ^ (value >> 63);
+    }
+    return usedBits;
   }
 
   /** Makes whatever is in {@link #ints} its values, for a {@link KernelWarmUp}. */
@@ -165,6 +189,18 @@ final class FoldColumn {
 
   long value(int row) {
     return isNarrow ? ints()[start() + row] : longs[row];
+  }
+
+  /** Copies the values of so many rows to the start of an array. */
+  void copy(int first, int count, long[] target) {
+    if (!isNarrow) {
+      System.arraycopy(longs, first, target, 0, count);
+      return;
+    }
+    int[] ints = ints();
+    for (int row = 0; row < count; row++) {
+      target[row] = ints[start() + first + row];
+    }
   }
 
   boolean isNull(int row) {
