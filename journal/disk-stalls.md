@@ -28,7 +28,7 @@ In the earlier runs, other programs' pages will have been among them.
 
 In the earlier runs' bursts the device still answered a read within 5 ms, so reads must wait before it, in the kernel's queue. Loops slept in `io_submit` for a place there up to 62 times in a run.
 
-Dirty pages expire after 600 s on that machine, so something else starts the writing. We suspect the benchmark's `CacheLimit`, since reclaim that meets dirty pages wakes the kernel's flushers. That is not shown.
+Dirty pages expire after 600 s on that machine, so something else starts the writing. It is the benchmark's `CacheLimit`, since reclaim that meets dirty pages wakes the kernel's flushers: [without it](slow-nodes.md#a-nodes-return) a node's return set off no such burst.
 
 ## Pacing the nodes
 
@@ -46,7 +46,22 @@ It also frees a deleted log file 2 MiB at a time.
 **It was not kept.** The device's slowest reads improved, but the requests' p99 follows the kernel's bursts, and five runs show no gain in it.
 Its two halves were not timed apart, nor were loads, catching up or the daily upkeep.
 
+## Another program writes
+
+`--shared-disk` syncs 512 MiB every 5 s on the disk of all three nodes. At 3,000 requests/s two such bursts stalled the scores for 1.45 and 0.45 s, and the loops slept in `io_submit`, waiting for one of the scheduler's 256 places.
+We tried what a reader can do in [a small program](../experiments/shared-disk/reads-beside-a-sync.c), which makes 7,500 direct reads a second for 2.4 s beside one such sync. The disk was virtual, with `mq-deadline`, and other work used it too.
+
+| The reads | Their p99 in each run, ms | The sync took, ms |
+|---|---|---|
+| Wait for a place, as a node's do | 257; 280 | 351; 343 |
+| `RWF_NOWAIT`, and try again after 0.2 ms | 235; 261 | 295; 319 |
+| Real-time priority, which takes a privilege | 198; 125 | 410; 304 |
+| Both | 158; 167 | 261; 286 |
+| As a node's do, but the writer waits for each MiB | 3.4; 104; 41; 34 | 577; 443; 1,053; 494 |
+
+**No reader can hold 15 ms there.** The device takes 128 requests at once, and a read that has passed the scheduler still waits behind that many large writes. Only the writer can prevent that. It did in one run of four, and we suspect other writers in the rest.
+A race against another copy can help only where that has another disk.
+
 ## What to try next
 
 - Give the broker a disk of its own, as it has in production. That changes the benchmark, so the baseline must be timed again. Then time the patch again.
-- `RWF_NOWAIT` would keep a loop from sleeping in `io_submit`. We did not build it: four requests in five need the disk, and would wait all the same.

@@ -157,7 +157,7 @@ The proxy prevents those, but with its queue of 10 ms it also refused 102 of 14,
 | Wide reads | Each took 3 to 4 ms of the loop to parse, and as much of a `read` thread to prove long. | They start on the `slow` threads. Inside nodes of two cores the others' p99 is then 5 to 9 ms, and was 34 to 58 on one core. |
 | A portfolio | Its parsed keys stayed alive throughout, and collections took 60 to 80 ms on one core. | They are let go. Collections take 18 to 42 ms on two cores. |
 | Training over a million distinct texts | A live fold held half a million strings, and collections took up to 240 ms. | `TextCounts` packs them. |
-| A slow model | The loop stood for 290 ms as the model's process started, and the p99 was 5 to 8 ms afterwards. | None. We suspect the benchmark's limit on the node's memory, which that process shares. |
+| A slow model | The loop stood for 290 ms as the model's process started, and the p99 was 5 to 8 ms afterwards. | [See below](#a-slow-model). |
 | A key that turns busy | The compiler took 75% of a core for 3 s, and the others' p99 was 43 ms, as in the calm before. | None |
 
 Those are times inside the nodes. The callers saw 46 to 126 ms beside the first three, and 810 beside the slow model, with a driver on two cores that also read the neighbour's answers. That was before `TextCounts`. **The 15 ms are not shown.**
@@ -211,3 +211,62 @@ Cells are the p99 of the answers during each trouble, in ms. The capacity was gi
 
 Wide reads and portfolios cost the others half as much as before, and every row still misses its target. Under overload the newer build was slower than the older one's only run.
 It still cut the loops' time for any stream that lagged, which `a95cf1a1` ended; whether that was the cause is not known.
+
+## A slow model
+
+```sh
+furrow bench --borrowers 20000 --tls --node-memory 6 --node-cores 2 --connections 1000 --capacity 12000 --warmup 35s --ramp 20s \
+  --neighbour slow-model --trouble-at 6s --trouble-for 14s --duration 22s
+```
+
+These had eight cores, two of them for the driver and the broker, and a busy machine's disk. There were two causes.
+
+**The first two seconds were the driver's.** Their p99 was 260 to 950 ms in every run. A trace in the nodes showed that for half a second only a tenth of the requests arrived, and that the loops were idle.
+The neighbour's 150 TLS handshakes held up the driver's other callers. The neighbour now connects beforehand. That mends the measure, and is no gain of the product's.
+
+**The model's process was outside the governor.** It took four fifths of a core on each node, and at nice 0, since a model keeps the process of its trial. The loops then waited as long as they ran.
+
+| Design | The others' p99, ms | The model's answers |
+|---|---|---|
+| As it was, with the mended driver | 119, against 39 in the calm before | 2,110 |
+| Only a priority, set on running nodes for 8 s at a time, twice each: nice 0; nice 10; nice 19; `SCHED_IDLE` | The median second had 24 and 34; 29 and 28; 17 and 18; 11 and 16 | Not counted apart |
+| **Its slow rows are paid from bulk work's allowance, at nice 10** | 32, against 30 before | 1,521 |
+
+Each row is one run. We did not take `SCHED_IDLE`, for which a busy machine may find no time at all, so that a row would pass its time limit.
+The timed build made the process nice as it loaded. What we kept does so at the first slow rows, so that a cheap model in its own process is not put behind other work.
+
+## What an overload's p99 is made of
+
+```sh
+furrow bench --borrowers 20000 --tls --node-memory 6 --node-cores 1 --connections 3000 --capacity 6000 --warmup 50s --ramp 30s \
+  --overload 1.5,3 --trouble-at 5s --trouble-for 10s --duration 34s
+```
+
+One run with a trace of each door had eight cores, five of them for the driver and the broker. The capacity was given, and is too low. No answer was wrong or stale.
+
+| Requests/s | Answered a second | Their p99, ms | Of each second |
+|---|---|---|---|
+| 9,000 | 7,430 | 51 | 14 to 126, and then 285 and 872, as all streams lagged by a second for a cause that we did not find |
+| 18,000 | 8,326 | 21 | 68 in the first, and then 15 to 25 |
+
+So the heavier overload met the 25 ms and the lighter did not. A door that sheds all the time keeps its queue at 6 ms. At 9,000/s the nodes could just keep up for seconds on end, and their doors then took a stall of 50 to 76 ms for a pause and answered its backlog late.
+That is the rule by which a pause of 50 ms loses no request. The first half second of an overload is late too, since it can't be told from a burst. A run with two loops on each one core, by mistake, had 198 and 447 ms.
+
+## Where each target stands
+
+The figures are p99s in ms, from this file and the ones that each row links. They come from different builds and machines, and few are of three runs. [The figures](../docs/figures.md#under-trouble) have the release's own.
+
+| Trouble, and its target | Designs that were built, with what each gave | What limits it |
+|---|---|---|
+| Calm, with the nightly job: 5, and 15 in every 10 s | [Paced direct writes](disk-stalls.md#pacing-the-nodes): 136 and 26, against 6, 85 and 17 without. [Allowances](#background-work): shown only in simulation. | Collections of 4 to 24 ms, and the kernel's write-back of other files. Ten minutes were not run for this table. |
+| [A slow or killed node](slow-nodes.md): 15 | Moving only its partitions: the lag still touched 5 s. One verdict that moves all at once: up to 1,000. Requests first, and streams if need be: 4.4 to 7.5. | It holds through the Java client. |
+| [A frozen or cut-off node](slow-nodes.md#a-nodes-return): 15 | The verdict: 7 to 38, and 155 to 172. No deposing at the return: no election, and the same stall. A gentler log: 220. | The benchmark's tiny page cache on one shared disk. Without its trimming, 15 and 16. |
+| 1.5 times the capacity, and 3 times through our clients: 25 | One loop and a gentler controller: 122, against 339 with two. No grace for a loop that can't catch up: 40, against 80. The kernel's knobs: 23 to 35, against 26. Since then 50 to 75 at 1.5 times, and 32 through the Java client at 3. | Stalls of a node that can just keep up are answered late, so that a pause loses nothing. The onset, and collections of 12 to 29 ms. |
+| Plain callers at 3 times: half of the capacity | The doors alone: more than the capacity, at 21 to 172, and normal after 0 to 1 s. Behind the proxy: as much, at 45 to 111. | It holds, with a capacity that was given and not searched for. |
+| [A drain or a split](smooth-moves.md): no miss, and 15 | Paced copies: 27% missed. Lent stores and summaries too: no miss, with 69 for a drain and 11 to 15 for a split. | The drain had nodes of one core, which compile again as their work changes hands. |
+| A neighbour: 15 | Wide reads start on the `slow` threads, and a portfolio's keys are let go: 17 to 28, against about 50. A slow model by priority alone: 11 to 34 in the median second. Paced too: 32, against 119. | The neighbour's first requests have compiled code thrown away, and its garbage lengthens collections. |
+| [Another program writes to the disk](disk-stalls.md#another-program-writes): 15 | In a small program, reads that never wait for a place: 235 to 261. Real-time reads: 125 to 198. Without either, 257 to 280. | The device's own queue of writes, which all three copies share. |
+| [All nodes restart](restart.md): 15 s | Packed spills: 46 s, against 51. The compilers first: 26 to 30 s, against 29 to 32. The start cache too: 21 to 23 s. | A node needs about 25 CPU-seconds before its first score, and has two cores. |
+| Saturated cores: no churn | [A successor must be late nowhere](slow-nodes.md#primaries-that-went-round): 11 moves in 80 s, against 15. It must also have room: 7 hand-overs against 16, in simulation. | Raft's time-outs of 400 to 750 ms still change the leader. Splits and catching up get little of a full core. |
+
+`Cores`, the `excess` threads, `Pace` and the disk races' budget stay. Each [decides something](#what-neighbours-cost) that the governor does not.

@@ -116,6 +116,10 @@ and was not healthy 120 s after a kill. A restart of all nodes did the same, sin
 | The successor must have kept up for 15 s, as for balancing | One hiccup on the others would leave a stuck primary in place for that long. |
 | **The successor must be late nowhere, or else be the better copy for 10 s on end** | Chosen. In `PlacerTest`'s minute of lag by turns, nothing moves. |
 
+A later fault run on four saturated cores still moved 16 shards to one node, then to the next and to the third, within a minute. The Java client's requests follow the primaries, so we think that whichever node led all became the late one.
+A node now takes late primaries' shards at once only up to what it would lead without the late node. Beyond that it takes one a second, and only after the 10 s.
+In `PlacerTest`, where leading over 6 of 12 shards makes a node late, one hiccup had cost 16 hand-overs and now costs 7, and no node leads over 6. **That fault run was not repeated with the rule.**
+
 On such cores the registry's leader also changed 14 times in six minutes, by Raft's own time-outs of 400 to 750 ms. That stands. Longer ones would slow every failover.
 
 ## The whole scenario
@@ -134,10 +138,33 @@ These are of `harrow` with 300 borrowers on three nodes of two cores, through th
 The host starved three more runs on the machine of its own, and they are left out. One cut missed 0.048%, and nothing else was missed. The faults of a run hit one node in turn, so after the first it may have had no primaries.
 **A kill and 6% of the CPU hold 15 ms, a freeze did in two runs of three, and a cut does not.**
 
-In both crowded runs the cut itself cost nothing, and the stalls came with the return. One had the victim leading four shards. It stalled for 0.4 s as the link came back, and again 2 s later as the verdict ended.
-In the first stall the 60 Java clients' threads took three times their usual CPU, probably for new TLS connections, while the node replayed its backlog and all three compiled. Those processes shared cores, so this need not be the cause on a machine of its own.
-Two cures are untried: keeping the verdict until the node's copies have caught up, and clients that reconnect at random moments within a second or two.
+In both crowded runs the cut itself cost nothing, and the stalls came with the return. We blamed the clients' new TLS connections, and a verdict that ended before the copies had caught up. Both guesses were wrong.
 
+## A node's return
+
+```sh
+furrow bench --shape harrow --borrowers 300 --days 2 --bystanders 150000 --node-memory 6 --quick-set-up --node-cores 2 \
+  --rate 3000 --warmup 30s --ramp 20s --java-client --sick-node cut-off,frozen --trouble-at 12s --trouble-for 8s --duration 48s
+```
+
+The runs had eight cores, and a disk that other work shared. We sampled each thread's CPU, the disk's traffic, the machine's dirty pages and where the loops slept.
+
+**The returning node deposed a sound leader,** in both runs of `461acd181`. Its links come back one by one, as TCP's back-offs end. It heard Raft's messages from the leader, and the third member's waits, before the leader's waits.
+So the leader looked like the one silent node. Once it won the election, and was deposed in turn. A member that misses half of the members now forgets them, and judges each only after hearing it again. Neither of the two later runs whose logs we read had an election.
+
+**The stall is the disk's.** At each of four returns that we traced, the kernel wrote back all of the machine's dirty pages, 160 to 220 MB. The healthy nodes' loops were found asleep in `io_submit`.
+The benchmark holds a node's page cache to a few MB, and the returning node writes 13 MB of log at once. Reclaim that meets only dirty pages wakes the flushers for every file.
+The peers also read 100 MB in a quarter of a second, for about 30 MB of log, since that disk reads 8 MiB ahead.
+
+| One run each | The worst p99 in 10 s after a cut, ms | After a freeze |
+|---|---|---|
+| `461acd181` | 115, and in another run a stall of 0.35 s | 118 |
+| The leader is left alone | A stall of 0.3 s | 123 |
+| Also [a log that syncs each MiB, and is read past the page cache](../experiments/shared-disk/gentle-log.patch) | 220. The peers' burst of reads was smaller, but the flushers still woke. | 221 |
+| As a control: the leader is left alone, and the benchmark stops trimming the page cache as the measured time begins | 15.0, against 14.7 in the calm before | 16.3 |
+
+The control is no gain of the product's. It shows that **the stall needs a page cache of a few MB and one disk for all three nodes,** which is the case of [a shared disk](disk-stalls.md#another-program-writes).
+We did not build the two cures that we had meant to. Each stall began before the verdict ended, and the control had the same reconnections without a stall.
 
 ## What is left
 

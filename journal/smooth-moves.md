@@ -1,7 +1,7 @@
 # Drains and splits under load
 
 **Problem.** Draining three of six nodes missed 41% of the requests, and a split raised the p99 from 4 ms to 148. The aim was no miss, and 15 ms.
-**A split now meets that on a machine of its own, and a drain is not shown to.** Its runs missed nothing, but they shared a crowded machine, on which even the calm p99 was over 15 ms.
+**A split now meets that on a machine of its own. A drain misses no request, but is slower than 15 ms.**
 
 ## What a new copy did
 
@@ -54,14 +54,21 @@ The same run then split four shards in about 12 s, against 30 and 70 in the two 
 | `482d666e4` | 79 | 11.1 | None |
 | `e1a180606` | 112, 90 | 14.7, 11.7 | None |
 
-So **a split holds its aim** on cores of its own, and the earlier figures were the crowded machine's. A drain has not been timed there.
+So **a split holds its aim** on cores of its own, and the earlier figures were the crowded machine's.
+
+## A drain on cores of its own
+
+```sh
+furrow bench --shape harrow --borrowers 300 --days 2 --bystanders 40000 --node-memory 4 --quick-set-up --node-cores 1 --nodes 6 \
+  --rate 2000 --warmup 35s --ramp 25s --drain --trouble-at 8s --duration 70s
+```
+
+In one run of `461acd181`, on a shared disk, three of six nodes were empty after 60 s. **No request was missed,** and no checked answer was wrong. The worst 10 s had a p99 of 69 ms, against 15 in the calm before.
+That was in the first seven seconds, in which the compilers took a sixth to two thirds of each node's one core. Each later 5 s had a p99 of 16 to 30 ms. Over the whole run the compilers took more CPU than the loops.
 
 ## What is left
 
-- Run `--scenario drain` on cores of its own.
 - In the crowded split, the compilers took over a third of the nodes' CPU, and flushes and merges a twelfth. The nodes were not warm yet, so try `--warm` first.
   After that, look at the children's empty caches, and at the three stores that apply each write until the parent closes.
-- **A shared disk misses its aim.** In one crowded run at 1,000 requests/s, each synced burst of 512 MiB stalled most requests for 0.6 s. The worst 10 s had a p99 of 169 ms, against about 10 before, and nothing was missed.
-  Every request of that small slice needed the disk, whose scheduler was `mq-deadline`. Nothing was tried but pacing the nodes' own writes. All three copies wait for the same device there, so racing another can't help.
-  Only summaries in memory can, or a disk that puts reads first.
+- [A shared disk](disk-stalls.md#another-program-writes) misses its aim. In one crowded run at 1,000 requests/s, the worst 10 s had a p99 of 169 ms, against about 10 before, and nothing was missed.
 - A paced copy is slower. While scores are late it may have to share 8 MB/s for each core with flushes and merges, and so may the repair of a lost copy.
