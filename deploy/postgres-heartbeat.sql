@@ -67,10 +67,13 @@ RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
                     WHERE pubname = publication),
     'guard', (SELECT r.oid FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid
               WHERE pubname = 'furrow_keeps_logged' AND prrelid = t.oid),
-    'watch', (SELECT xmin::text FROM pg_event_trigger
-              WHERE evtname = 'furrow_altered' AND evtenabled = 'A'),
     'versions', (SELECT jsonb_object_agg(oid, xmin::text) FROM pg_class
-                 WHERE oid IN (SELECT oid FROM furrow.family(t.oid))),
+                 WHERE oid IN (SELECT oid FROM furrow.family(t.oid) WHERE relkind = 'r' OR oid = t.oid)),
+    -- By table, the two triggers that furrow.altered needs.
+    'watches', (SELECT jsonb_object_agg(part.oid, concat_ws(' ', e.xmin, g.oid))
+                FROM furrow.family(t.oid) part
+                JOIN pg_trigger g ON tgrelid = part.oid AND tgname IN ('furrow_truncated', 'furrow_emptied')
+                JOIN pg_event_trigger e ON evtname = 'furrow_altered' AND evtenabled = 'A'),
     -- What furrow.altered has noted, by table and kind.
     'lapses', (SELECT coalesce(jsonb_object_agg(part.oid || ' ' || key, value), '{}')
                FROM furrow.family(t.oid) part
@@ -126,9 +129,10 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
       WHEN old ->> 'fault' ~ 'REPLICA IDENTITY|row security' THEN old ->> 'fault'
       WHEN NOT old -> 'lapses' @> (new -> 'lapses')
         THEN 'lacked REPLICA IDENTITY FULL or had row security, if only for a while'
-      WHEN (old ->> 'watch' = new ->> 'watch') IS NOT TRUE
-          AND NOT new -> 'versions' @> (old -> 'versions')
-        THEN 'was altered without the event trigger furrow_altered, which a superuser must create'
+      WHEN EXISTS (SELECT FROM jsonb_each(old -> 'versions')
+                   WHERE value <> new -> 'versions' -> key
+                     AND (old -> 'watches' -> key = new -> 'watches' -> key) IS NOT TRUE)
+        THEN 'was altered without the triggers of furrow.follow, or without furrow_altered, which a superuser must create'
       END AS what
     FROM rewrite
     UNION ALL
@@ -196,7 +200,9 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
                  WHERE pubname = 'furrow_keeps_logged' AND prrelid = target) THEN
     EXECUTE format('ALTER PUBLICATION furrow_keeps_logged ADD TABLE ONLY %s', target);
-    EXECUTE format('CREATE OR REPLACE TRIGGER furrow_truncated AFTER TRUNCATE ON %s
+  END IF;
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = 'furrow_truncated') THEN
+    EXECUTE format('CREATE TRIGGER furrow_truncated AFTER TRUNCATE ON %s
                     EXECUTE FUNCTION furrow.truncated()', target);
   END IF;
   FOR part IN SELECT oid FROM furrow.family(target) leaf WHERE relkind = 'r' AND oid <> target
@@ -269,7 +275,7 @@ DO $do$ BEGIN
       LOOP
         EXECUTE format('COMMENT ON TRIGGER %I ON %s IS %L', lapse.tgname, lapse.target, concat(
           regexp_replace(obj_description(lapse.oid, 'pg_trigger'), lapse.kind || '=\d+ ', ''),
-          lapse.kind, '=', pg_current_xact_id(), ' '));
+          lapse.kind, '=', (extract(epoch FROM clock_timestamp()) * 1e6)::bigint, ' '));
       END LOOP;
     END
     $$;

@@ -36,6 +36,7 @@ The tester also found a partitioned table's `TRUNCATE`, and a new partition's fi
 | **The comment of the table's own trigger** | Chosen. Whoever alters the table may write it, and it commits with the change. |
 
 Without a superuser, the transaction id counts after all. That is needlessly stale, and never wrong. `HeartbeatScriptTest` has both.
+A tester (a model) got two wrong values past the first version: with the table's own trigger dropped, and with two lapses around a `TRUNCATE` in one transaction, which left the same trace. The first now falls back too, and the trace is a time.
 
 ## MariaDB
 

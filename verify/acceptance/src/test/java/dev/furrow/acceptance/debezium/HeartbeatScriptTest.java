@@ -35,6 +35,8 @@ class HeartbeatScriptTest {
           true  | owner  | ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; ALTER TABLE t NO FORCE ROW LEVEL SECURITY | if only for a while
           true  | owner  | ALTER TABLE t ENABLE ROW LEVEL SECURITY                                            |
           true  | copier | GRANT SELECT ON t TO copier; ALTER TABLE t ADD remark text                         |
+          true  | owner  | DROP TRIGGER furrow_emptied ON low; ALTER TABLE low REPLICA IDENTITY DEFAULT; SELECT follow('t') | a superuser must create
+          true  | owner  | BEGIN; ALTER TABLE low REPLICA IDENTITY DEFAULT; SELECT follow('t'); TRUNCATE t; ALTER TABLE low REPLICA IDENTITY DEFAULT; SELECT follow('t'); COMMIT | if only for a while
           false | owner  | ALTER TABLE low REPLICA IDENTITY DEFAULT; ALTER TABLE low REPLICA IDENTITY FULL    | a superuser must create
           false | owner  | INSERT INTO t VALUES (1); DELETE FROM t; VACUUM ANALYZE t                          |
           """)
