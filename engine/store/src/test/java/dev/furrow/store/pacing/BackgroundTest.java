@@ -52,9 +52,11 @@ class BackgroundTest {
   void aThreadWaitsForWhatAnotherProcessHasUsed() {
     long began = System.nanoTime();
     limit(UPKEEP.cpu(), 100 * MS);
+    var _ = UPKEEP.cpu().takeUsed();
 
     UPKEEP.run(() -> false, () -> Background.payFor(30 * MS));
 
+    assertThat(UPKEEP.cpu().takeUsed()).isGreaterThanOrEqualTo(30 * MS);
     assertThat(System.nanoTime() - began).isGreaterThan(250 * MS);
   }
 
