@@ -92,6 +92,7 @@ final class Options implements Cloneable {
   // where only latencies count, as the scenarios do. See journal/truthful-benchmark.md.
   @Option(
       names = "--quick-set-up",
+      fallbackValue = "true",
       description = "For harrow: do without the two clusters that price upkeep.")
   boolean quickSetUp;
 
@@ -126,6 +127,7 @@ final class Options implements Cloneable {
 
   @Option(
       names = "--find-capacity",
+      fallbackValue = "true",
       description = "Search for it first, from --rate, and take no less than --capacity.")
   boolean findsCapacity;
 
@@ -190,7 +192,10 @@ final class Options implements Cloneable {
 
   // Off by default, since the main figures are for plain callers. It adds hedging and retries, so
   // turn it on for runs with faults. Its gain alone was not measured. See journal/sick-nodes.md.
-  @Option(names = "--java-client", description = "Call through it, as all shapes but harrow do.")
+  @Option(
+      names = "--java-client",
+      fallbackValue = "true",
+      description = "Call through it, as all shapes but harrow do.")
   private boolean javaClient;
 
   // Off by default, since JSON costs more: 27,338 requests per CPU-second against 30,464-40,198.

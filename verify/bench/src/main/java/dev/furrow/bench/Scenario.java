@@ -32,7 +32,10 @@ enum Scenario {
   private static final String SMALL_NODES =
       " --borrowers=1000 --node-cores=2 --node-memory=6 --quick-set-up=true --warmup=45s --ramp=35s";
 
-  /** Of two settings of one option, the first holds. */
+  /**
+   * Of two settings of one option, the first holds. A flag that is set here needs a {@code
+   * fallbackValue}, or giving it would turn it off.
+   */
   private String options(double rate) {
     return switch (this) {
           case CALM -> "--duration=10m --nightly-at=1m";

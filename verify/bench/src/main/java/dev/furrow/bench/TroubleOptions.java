@@ -52,6 +52,7 @@ final class TroubleOptions {
 
   @Option(
       names = "--restart-all",
+      fallbackValue = "true",
       description = "Trouble: kill and start every node, under callers that retry at once.")
   boolean restartAll;
 
@@ -65,6 +66,7 @@ final class TroubleOptions {
 
   @Option(
       names = "--busy-keys",
+      fallbackValue = "true",
       description = "Trouble: a borrower takes a quarter of all requests and events, then another.")
   boolean busyKeys;
 
@@ -78,13 +80,17 @@ final class TroubleOptions {
 
   @Option(
       names = "--shared-disk",
+      fallbackValue = "true",
       description = "Trouble: another program writes to the nodes' disk.")
   private boolean sharesDisk;
 
-  @Option(names = "--drain", description = "Trouble: drain half of the nodes.")
+  @Option(
+      names = "--drain",
+      fallbackValue = "true",
+      description = "Trouble: drain half of the nodes.")
   private boolean drains;
 
-  @Option(names = "--split", description = "Trouble: double the shards.")
+  @Option(names = "--split", fallbackValue = "true", description = "Trouble: double the shards.")
   private boolean splits;
 
   @Option(names = "--grow", description = "Trouble: double the shards, and then the nodes.")
