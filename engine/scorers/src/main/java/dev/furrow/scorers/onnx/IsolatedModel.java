@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IsolatedModel implements OwnProcess, AutoCloseable {
   /** A third of what a score may take. */
-  private static final long SLOW_ROW_NANOS = Duration.ofMillis(5).toNanos();
+  static final Duration SLOW_ROW = Duration.ofMillis(5);
 
   /** For the processes' limits together. Two may run whatever their size. */
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
@@ -38,6 +38,7 @@ final class IsolatedModel implements OwnProcess, AutoCloseable {
   private final RandomAccessFile graph;
 
   private final int length;
+  private final long slowRowNanos;
   private final ReentrantLock lock = new ReentrantLock(true);
   private volatile long usedAt = System.nanoTime();
   private final AtomicLong slowNanos = new AtomicLong();
@@ -45,7 +46,8 @@ final class IsolatedModel implements OwnProcess, AutoCloseable {
   private boolean wasSlow;
   private boolean closed;
 
-  IsolatedModel(OnnxSession.Signature signature, byte[] file) {
+  IsolatedModel(OnnxSession.Signature signature, byte[] file, Duration slowRow) {
+    slowRowNanos = slowRow.toNanos();
     this.signature = signature;
     length = file.length;
     try {
@@ -91,7 +93,7 @@ final class IsolatedModel implements OwnProcess, AutoCloseable {
     try {
       return running.score(row);
     } finally {
-      boolean isSlow = System.nanoTime() - began > SLOW_ROW_NANOS;
+      boolean isSlow = System.nanoTime() - began > slowRowNanos;
       if (wasSlow && isSlow) {
         slowNanos.addAndGet(Math.max(0, running.cpuNanos() - usedBefore));
       }

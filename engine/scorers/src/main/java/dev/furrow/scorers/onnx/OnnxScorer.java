@@ -61,7 +61,7 @@ public final class OnnxScorer implements Scorer {
               || !PlainGraphs.isPlain(model)
               || !ROOM.tryAcquire(kib);
       if (isolated) {
-        IsolatedModel apart = new IsolatedModel(signature, file);
+        IsolatedModel apart = new IsolatedModel(signature, file, IsolatedModel.SLOW_ROW);
         adopted = apart.adopt(trial);
         ownProcess = apart;
         run = apart::score;

@@ -12,7 +12,6 @@ import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Numbers;
-import dev.furrow.scorers.OwnProcess;
 import dev.furrow.scorers.Scorer;
 import dev.furrow.scorers.onnx.Trials;
 import java.io.IOException;
@@ -22,7 +21,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,25 +98,6 @@ class ScorerTest {
 
   private static Numbers values() {
     return new Given(new double[] {2.5, Double.NaN, 1});
-  }
-
-  @Test
-  void slowRowsInAModelsOwnProcessAreCountedOnce() {
-    Predictor growing = new Predictor.Onnx("growing.onnx", null, null);
-    try (Scorer scorer = load(growing, THREE.subList(0, 2))) {
-      OwnProcess process = Objects.requireNonNull(scorer.ownProcess());
-      assertThat(process.id()).isPresent();
-
-      // Each fills 36 MB. The system counts a process's time in steps of 10 ms.
-      long counted = 0;
-      for (int row = 0; row < 200 && counted == 0; row++) {
-        scorer.score(new double[] {3_000, 3_000});
-        counted = process.takeSlowNanos();
-      }
-
-      assertThat(counted).isPositive();
-      assertThat(process.takeSlowNanos()).isZero();
-    }
   }
 
   private static Scorer load(Predictor model, List<FieldType> manifest) {
