@@ -8,7 +8,11 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.features.Values;
+import dev.furrow.store.block.RowId;
+import dev.furrow.store.read.MirrorNotes;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -40,13 +44,7 @@ class ErasedIdsTest {
   @ValueSource(booleans = {true, false})
   void aMirroredViewKeepsItsValuesAndMarksThoseThatMayMissAChange(boolean rewrites)
       throws IOException {
-    node = new OneShardNode(folder, topic, new Random(1), Level.NEWEST);
-    node.define(
-        """
-        views: [{name: w, version: 1, team: t, entity: shop, id: borrower, time: at, features: {amount: long}, feed: stream,
-          kafka: {brokers: 'localhost:9092', topic: db.public.visits, format: debezium, connector: %s}}]"""
-            .formatted(Connectors.JSON));
-    node.define("sources: [%s]".formatted(BORROWERS));
+    defineMirroredView();
     change(null, visit(1, "bob", MONDAY, 5));
     change(null, visit(1, "ann", TUESDAY, 6));
     change(null, visit(1, GONE, TUESDAY, 70));
@@ -70,8 +68,27 @@ class ErasedIdsTest {
     change(null, visit(1, "bob", TUESDAY + Times.HOUR, 10));
     assertThat(value("w@v1:amount", 1, node.now())).isEqualTo("10");
     if (rewrites) {
-      awaitNoFileWithTheKey();
+      awaitNoFileWith(GONE);
     }
+  }
+
+  @Test
+  void aMirroredViewsRowLosesTheHashFromWhichANumberCanBeWorkedOut() throws IOException {
+    defineMirroredView();
+    change(null, visit(1, "4711", TUESDAY, 70));
+    node.flush();
+    ByteBuffer link = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    // A block has a column's least value in zigzag form.
+    String stored =
+        new String(link.putLong(2 * MirrorNotes.linkOf(RowId.of(4711L))).array(), ISO_8859_1);
+    assertThat(files().contains(stored)).isTrue();
+
+    node.erase("borrower", EntityKey.of(4711));
+    node.noteKeys();
+    node.purgeNotedKeys();
+
+    awaitNoFileWith(stored);
+    assertThat(value("w@v1:amount", 1, node.now())).isEqualTo("70 marked");
   }
 
   @Test
@@ -100,7 +117,17 @@ class ErasedIdsTest {
     node.purgeNotedKeys();
 
     assertThat(value("v@v1:total", 1, node.now())).isEqualTo("5 marked");
-    awaitNoFileWithTheKey();
+    awaitNoFileWith(GONE);
+  }
+
+  private void defineMirroredView() {
+    node = new OneShardNode(folder, topic, new Random(1), Level.NEWEST);
+    node.define(
+        """
+        views: [{name: w, version: 1, team: t, entity: shop, id: borrower, time: at, features: {amount: long}, feed: stream,
+          kafka: {brokers: 'localhost:9092', topic: db.public.visits, format: debezium, connector: %s}}]"""
+            .formatted(Connectors.JSON));
+    node.define("sources: [%s]".formatted(BORROWERS));
   }
 
   private static String visit(long shop, String borrower, long time, long amount) {
@@ -132,12 +159,12 @@ class ErasedIdsTest {
     return values.boxed(0) + (values.isDegraded(0) ? " marked" : "");
   }
 
-  private void awaitNoFileWithTheKey() {
+  private void awaitNoFileWith(String bytes) {
     node.flush();
     await("the deletion of every file with the key")
         .atMost(Duration.ofMinutes(1))
         .ignoreException(NoSuchFileException.class)
-        .until(() -> !files().contains(GONE));
+        .until(() -> !files().contains(bytes));
   }
 
   private String files() throws IOException {
