@@ -252,6 +252,9 @@ One run with a trace of each door had eight cores, five of them for the driver a
 So the heavier overload met the 25 ms and the lighter did not. A door that sheds all the time keeps its queue at 6 ms. At 9,000/s the nodes could just keep up for seconds on end, and their doors then took a stall of 50 to 76 ms for a pause and answered its backlog late.
 That is the rule by which a pause of 50 ms loses no request. The first half second of an overload is late too, since it can't be told from a burst. A run with two loops on each one core, by mistake, had 198 and 447 ms.
 
+**Sixty Java clients miss requests where plain callers don't.** On a machine of its own they missed 0.5 to 1.1% at 40,000 requests/s on nodes of 8 cores, and 1.1% at 12,000 on nodes of 2. The cause was not found.
+Their driver used 6.7 of its 8 cores and ran 8 to 17 ms late, which is past the time at which a client hedges. So the next run should give the clients more cores, and count their hedges and the codes of their misses.
+
 ## Where each target stands
 
 The figures are p99s in ms, from this file and the ones that each row links. They come from different builds and machines, and few are of three runs. [The figures](../docs/figures.md#under-trouble) have the release's own.
