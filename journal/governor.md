@@ -222,7 +222,7 @@ furrow bench --borrowers 20000 --tls --node-memory 6 --node-cores 2 --connection
 These had eight cores, two of them for the driver and the broker, and a busy machine's disk. There were two causes.
 
 **The first two seconds were the driver's.** Their p99 was 260 to 950 ms in every run. A trace in the nodes showed that for half a second only a tenth of the requests arrived, and that the loops were idle.
-The neighbour's 150 TLS handshakes held up the driver's other callers. The neighbour now connects beforehand. That mends the measure, and is no gain of the product's.
+The neighbour's 150 TLS handshakes held up the driver's other callers. The neighbour now connects beforehand, which spares the nodes those handshakes too. That is no gain of the product's, so later figures don't compare with the table above.
 
 **The model's process was outside the governor.** It took four fifths of a core on each node, and at nice 0, since a model keeps the process of its trial. The loops then waited as long as they ran.
 
