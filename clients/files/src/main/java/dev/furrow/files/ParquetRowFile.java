@@ -23,6 +23,8 @@ final class ParquetRowFile extends RowFile {
   /** Enough to fill a batch in each of an upload's lanes. */
   private static final long PART_BYTES = 16 << 20;
 
+  private static final List<String> FLAGS = List.of(RowReader.DELETED, RowReader.DELETED_UPSTREAM);
+
   private final Binding binding;
   private final List<String> operations = new ArrayList<>();
   private final ParquetColumn[] columns;
@@ -54,7 +56,8 @@ final class ParquetRowFile extends RowFile {
       for (int column = 0; column < header.size(); column++) {
         if (binding.ignored().contains(source.names().get(column))) {
           noteOperations(source.names().get(column), header.get(column).type());
-          noteWordsOfDeletion(duck, relation, source.names().get(column), header.get(column));
+          noteWordsOfDeletion(
+              duck, undeleted(relation, header), source.names().get(column), header.get(column));
         }
       }
       columns =
@@ -133,6 +136,14 @@ final class ParquetRowFile extends RowFile {
                 type.endsWith(")")
                     && Pattern.compile("[( ]\"?" + name + "\"? ").matcher(type).find())
         .forEach(name -> operations.add(column + "." + name));
+  }
+
+  private String undeleted(String relation, List<Duck.Column> header) {
+    return binding.columns().stream()
+        .filter(column -> FLAGS.contains(column.cell().name()))
+        .map(column -> Duck.identifier(header.get(column.index()).name()))
+        .map(" AND TRY_CAST(%s AS BOOLEAN) IS NOT TRUE"::formatted)
+        .collect(joining("", "(SELECT * FROM " + relation + " WHERE true", ")"));
   }
 
   /** It reads the column once more, unless the table's {@code ignore} lists it. */

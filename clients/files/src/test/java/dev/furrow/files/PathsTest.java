@@ -173,6 +173,23 @@ class PathsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"true, 1", "false, 2", "NULL::BOOLEAN, 2"})
+  void aWordOfDeletionCountsOnlyInARowThatIsNotDeleted(String flag, int names) throws SQLException {
+    Path file = folder.resolve("rows.parquet");
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        Statement sql = duck.createStatement()) {
+      sql.execute(
+          "COPY (SELECT 7 AS borrower_id, 1 AS event_id, '%s' AS event_time, 'Delete' AS action, %s AS _deleted) TO '%s'"
+              .formatted(AT, flag, file));
+    }
+
+    InputFile input = InputFile.list(List.of(file)).getFirst();
+    try (RowFile rows = RowFile.open(input, new RowReader(Samples.EVENTS), CsvOptions.DEFAULTS)) {
+      assertThat(rows.undeclaredInRow()).hasSize(names);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"__deleted,true,false", "__deleted,false,true", "_deleted,true,false"})
   void twoFlagsThatDisagreeAreRefused(String flag, boolean inner, boolean outer)
       throws IOException {
