@@ -38,3 +38,5 @@ So these are now premises, which the recorder ticks off. After the last fault th
 | `SlowElectionTest`, by reading | The lag began at a node's newest time, which can be older than the test's stopwatch. A heartbeat can also miss a shard that is starting | The lag begins at an instant stamped after the stopwatch started, and the watermark is awaited. The slack fell from 500 ms to 200. With the old bug planted it failed one run of two, so it catches that only at times |
 | `ReliefTest`, by reading | A loop that loses its core looks saturated, and its crew then has no spare | It waits for a spare before the burst |
 | `UnfitLeaderTest`, by reading | It needs `strace`, which `.ci/run` did not install | It does now |
+
+The client's test then passed 150 of 150. `BrokenLinkTest` had failed once under load, and left no log. It passed four runs on four crowded cores, so that cause is unknown.
