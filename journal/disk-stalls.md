@@ -60,7 +60,7 @@ We tried what a reader can do in [a small program](../experiments/shared-disk/re
 | As a node's do, but the writer waits for each MiB | 3.4; 104; 41; 34 | 577; 443; 1,053; 494 |
 
 **No reader can hold 15 ms there.** The device takes 128 requests at once, and a read that has passed the scheduler still waits behind that many large writes. Only the writer can prevent that. It did in one run of four, and we suspect other writers in the rest.
-A race against another copy can help only where that has another disk.
+A race against another copy can help only where that has another disk. [A patch](../experiments/shared-disk/real-time-reads.patch) gives a node real-time reads. It was not timed in a node.
 
 ## What to try next
 
