@@ -167,3 +167,13 @@ Three more ran side by side at `e4290461`, on eight cores each, while the whole 
 | 91000 | `local --archive --erasures`, with six faults | Passed, 545,012 values |
 | 91001 | Recorder, with power cuts | **Failed** on two pauses of the stream, of 6.2 s beside a deaf node and 5.5 s beside a frozen one. Their cause was not traced. None of 705,396 checks found a violation. |
 | 91002 | An upgrade from the real 0.5.0 | Passed, 179,086 calls |
+
+Three more ran at `461acd18`, which has the same product code, on an otherwise idle machine. Only their verdicts were kept.
+
+| Seed | Run | Verdict |
+|---|---|---|
+| 91001 | Recorder, with power cuts, repeated | Passed. That does not explain the pauses of the first run. |
+| 91002 | Recorder, with partitions | Passed |
+| 91003 | Recorder, with wrong clocks | Passed |
+
+The [last checks](last-checks-of-0.6.0.md) followed these.
