@@ -128,6 +128,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [stream-scale](stream-scale.md) | What a stream costs a node in a large cluster |
 | | [fourth-round](fourth-round.md) | What those gained together |
 | | [events-and-upkeep](events-and-upkeep.md) | What is left of an event's cost, beside its floor |
+| | [six-steps](six-steps.md) | What each step toward half the CPU gained, copies with roles, the remaining budget, and Redis |
 | Project | [layout](layout.md) | Six folders, and the node's modules |
 | | [one-home-for-each-rule](one-home-for-each-rule.md) | One home for each rule, and the end of level 4 |
 | | [ci](ci.md) | Running the tests side by side |

@@ -102,7 +102,7 @@ Not built. An average record has 13.3 KB: 7.7 for its 489 edge and picked rows, 
 A record in memory spares listing it (4 to 6 µs here), and the kernel's 21 to 27 for a read. It does not spare the evaluation: from the page cache that took no less.
 About 23% of scores already have theirs, so roles would gain 12 to 22 µs for callers that route, by this arithmetic. Others would pay more than that for forwarding.
 
-The nearest that we built is [`roles.patch`](../experiments/one-pass/README.md): a node fills in stored rows only for the shards that it leads, and gives 68% of its cache to records. It has no warm copy.
+The first that we built had a node fill in stored rows only for the shards that it leads, and give 68% of its cache to records. It had no warm copy, and [a later trial](six-steps.md#copies-with-roles) replaces it.
 We ran it once in each way, with 600 borrowers at 1,000 requests/s, on three nodes that shared four cores of a crowded machine. No checked answer was wrong.
 
 | KB read from the disk for a request; misses of 15,000 | As it is | With the patch |

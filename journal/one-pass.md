@@ -81,7 +81,7 @@ Shares of two profiles, in µs a score. The second had 1,500 scores a second on 
 
 | Not built | It would save | |
 |---|---|---|
-| One record in place of the futures | 2 | Each layer's failures would need a second way up, beside the futures that forwards and parts use. |
+| One record in place of the futures | 2; [a later trial](six-steps.md#the-steps) gave 3 | Each layer's failures would need a second way up, beside the futures that forwards and parts use. |
 | Finding the alias once | 0.4 | The second look-up is warm. |
 | A stream's lag once for each tick and shard | 0.8 | A model is asked about twice a tick on a node, so keeping it for each model would gain nothing. |
 | Reading without Netty's channel and `SslHandler` | 2 to 4 | It needs a second TLS handler. |
@@ -108,8 +108,8 @@ On nodes of six cores the two runs above suggest 3 to 6 µs, which is within wha
 
 With a client for each of 60 teams, each sends a node about 220 requests a second. So there is nothing to pipeline without a wait of several milliseconds, and a shorter head would save under 2 µs.
 
-What routing does give a node is a third of the keys. But its cache is filled with the stored rows of all its copies, and keeps a sixteenth for summaries. `roles.patch` fills in only the rows of the shards that
-the node leads, and gives summaries more. In that same run, through the Java client, with 600 borrowers:
+What routing does give a node is a third of the keys. But its cache is filled with the stored rows of all its copies, and keeps a sixteenth for summaries. A first [trial of roles](six-steps.md#copies-with-roles) filled in only the rows of the shards that
+the node leads, and gave summaries more. In that same run, through the Java client, with 600 borrowers:
 
 | For summaries | Read from the disk, MB/s | The loops, ms a second |
 |---|---|---|
