@@ -262,7 +262,7 @@ The figures are p99s in ms, from this file and the ones that each row links. The
 | Trouble, and its target | Designs that were built, with what each gave | What limits it |
 |---|---|---|
 | Calm, with the nightly job: 5, and 15 in every 10 s | [Paced direct writes](disk-stalls.md#pacing-the-nodes): 136 and 26, against 6, 85 and 17 without. [Allowances](#background-work): shown only in simulation. | Collections of 4 to 24 ms, and the kernel's write-back of other files. Ten minutes were not run for this table. |
-| [A slow or killed node](slow-nodes.md): 15 | Moving only its partitions: the lag still touched 5 s. One verdict that moves all at once: up to 1,000. Requests first, and streams if need be: 4.4 to 7.5. | It holds through the Java client. |
+| [A slow or killed node](slow-nodes.md): 15 | Moving only its partitions: the lag still touched 5 s. One verdict that moves all at once: up to 1,000. Requests first, and streams if need be: 4.4 to 7.5. | It held through the Java client at 3,000 requests/s, and not in the later run below. |
 | [A frozen or cut-off node](slow-nodes.md#a-nodes-return): 15 | The verdict: 7 to 38, and 155 to 172. No deposing at the return: no election, and the same stall. A gentler log: 220. | The benchmark's tiny page cache on one shared disk. Without its trimming, 15 and 16. |
 | 1.5 times the capacity, and 3 times through our clients: 25 | One loop and a gentler controller: 122, against 339 with two. No grace for a loop that can't catch up: 40, against 80. The kernel's knobs: 23 to 35, against 26. Since then 50 to 75 at 1.5 times, and 32 through the Java client at 3. | Stalls of a node that can just keep up are answered late, so that a pause loses nothing. The onset, and collections of 12 to 29 ms. |
 | Plain callers at 3 times: half of the capacity | The doors alone: more than the capacity, at 21 to 172, and normal after 0 to 1 s. Behind the proxy: as much, at 45 to 111. | It holds, with a capacity that was given and not searched for. |
@@ -271,5 +271,17 @@ The figures are p99s in ms, from this file and the ones that each row links. The
 | [Another program writes to the disk](disk-stalls.md#another-program-writes): 15 | In a small program, reads that never wait for a place: 235 to 261. Real-time reads: 125 to 198. Without either, 257 to 280. | The device's own queue of writes, which all three copies share. |
 | [All nodes restart](restart.md): 15 s | Packed spills: 46 s, against 51. The compilers first: 26 to 30 s, against 29 to 32. The start cache too: 21 to 23 s. | A node needs about 25 CPU-seconds before its first score, and has two cores. |
 | Saturated cores: no churn | [A successor must be late nowhere](slow-nodes.md#primaries-that-went-round): 11 moves in 80 s, against 15. It must also have room: 7 hand-overs against 16, in simulation. | Raft's time-outs of 400 to 750 ms still change the leader. Splits and catching up get little of a full core. |
+
+Most of those runs had under 60% of the capacity. Two later sets had 1,000 borrowers, 32 days and more load, on a machine of their own, and **were worse.** In the first, three clusters shared one disk.
+In the second, the capacity was found to be 11,642, and the host withheld 8 to 22% of the CPU, so we can't say how much of it is the product's. Cells are the worst p99 in 10 s, in which a miss counts as 1,000 ms.
+
+| Trouble | `fcdf4997f`, 4,800/s | `5d1082e8b`, 6,985/s |
+|---|---|---|
+| 25% of the CPU; 6%; a slow disk | | Plain callers 1,000; 74; 19. The Java client 1,002; 255; 19. Up to 2.1% were missed. |
+| Frozen; cut off; killed | | Plain callers 32; 32; 29. The Java client 1,000; 1,000; 95. Up to 0.69% were missed. |
+| A drain | 22, with no miss | 1,061, and 1.9% were missed |
+| A slow model | 121, with the driver's handshakes | 48 and 91 |
+| Another program writes to the disk | 94 | |
+| All nodes restart | No answer within 60 s | 90% after 66 s |
 
 `Cores`, the `excess` threads, `Pace` and the disk races' budget stay. Each [decides something](#what-neighbours-cost) that the governor does not.

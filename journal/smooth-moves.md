@@ -1,7 +1,7 @@
 # Drains and splits under load
 
 **Problem.** Draining three of six nodes missed 41% of the requests, and a split raised the p99 from 4 ms to 148. The aim was no miss, and 15 ms.
-**A split now meets that on a machine of its own. A drain misses no request, but is slower than 15 ms.**
+**A split now meets that on a machine of its own. A drain is slower than 15 ms.** It missed no request in two runs, and 1.9% in [a third with more load, which its host starved](governor.md#where-each-target-stands).
 
 ## What a new copy did
 
