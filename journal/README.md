@@ -146,7 +146,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 ## Bugs
 
 One file for each: how it showed, its cause, the fix, its test and its cost. Those up to 104 were listed by outside checks of `7a663c9`,
-and the rest were found by testers, which were models. The checks on the way to [0.5.0](checks-of-0.5.0.md) and [0.6.0](checks-of-0.6.0.md), and its [last ones](last-checks-of-0.6.0.md), have the runs of the promise check, and what the fixes cost.
+and the rest were found by testers, which were models. The checks on the way to [0.5.0](checks-of-0.5.0.md) and [0.6.0](checks-of-0.6.0.md), and its [last ones](last-checks-of-0.6.0.md), have the runs of the promise check, and what the fixes cost. The reported bugs were all [tried again](reported-bugs-at-0.6.0.md) for 0.6.0.
 
 | Bug | |
 |---|---|
