@@ -179,7 +179,8 @@ The run had 40,000 requests/s for 35 minutes, but only 40,000 events/s and no ba
 One driver missed 1.1%. The other had only 4 cores, which was our mistake, and missed 14%. Nearly all were answers that came too late. The nodes took over 15 ms for 0.4% of their scores, and for at most 2.6% on the most starved.
 In the 15 spans in which no node nor that driver lost half a core, its p99 was 8.5 ms at the median; in the other 405, it was 56.
 From the moment that the lag began, a span's longest request was often 100, 200 or 400 ms. By reading, those are [held refusals](governor.md): a node that is short of CPU holds a connection's third stale refusal in a row.
-A strict team's connections then fill, and its refusals become time-outs. Nothing was tried, since restarts rely on that hold.
+A strict team's connections then fill, and its refusals become time-outs. Restarts rely on that hold, but there nearly every read is refused.
+So `27c0c20c2` holds a 503 only while its loop refuses more reads than it answers. One model in ten is strict here. **No lag has been run since,** so its gain is not measured.
 Catching up at 120,000 events/s took 3.8 more cores, or 32 µs an event, where a live one takes about 11.
 
 A second run had the third build, 70,000 events/s, three drivers and 1,500 connections. The hosts withheld 0.2 to 2.1 cores of a node, and events were at most 0.2 s late. None of 83,990 checked answers was wrong.
@@ -215,8 +216,8 @@ Twelve other machines ran the code of `e4290461`, and lost 0.1 to 2.6 cores each
 
 - At 25,000 requests/s, four drivers missed 0.05 to 0.13%, at a p50 of 10 to 25 ms and a p99 of 91 to 167. Two had started 15 s late, and missed 8.5%, as the others' events ended before their requests. Hedges added 8%, and a request took 864 µs.
 - One of 2,916 answers was called wrong, with two payments too many for a busy merchant. Its replay is right by the oracle if its receipt is put at most 45 ms before its `as_of`, and the first verdict implies a receipt 50 to 55 ms before.
-  So that driver's clock was behind the others'. The oracle bounds another driver's payments by this one's clock, and allows for no skew. That is not mended.
-- A run at 40,000 through a power cut was void: a starved driver sent its events up to 32 s late, so every score was stale. **No run shows `fraud` cleanly through the loss of a machine.**
+  So that driver's clock was behind the others'. The oracle bounds another driver's payments by this one's clock, and allowed for no skew. Each driver now times its clock against the cluster's, and the oracle allows for what that leaves possible.
+- A run at 40,000 through a power cut was void: a starved driver sent its events up to 32 s late, so every score was stale. [Two later runs](#fraud-through-the-loss-of-a-machine) went through one.
 
 ## 3 against 24 machines again
 
@@ -255,7 +256,7 @@ At 100,000 they answered about 87,000, and refused the rest for overload. They d
 Fifteen machines of 8 cores ran 20 nodes each, with 1,200 shards, TLS and the second build. All but the five members were sized for 384 MiB.
 The checker ran its wide workload with `--storm` for seven minutes. A node was killed; a machine with a member lost power for 20 s; a zone was cut off for 20 s; and all nodes were cut from the broker for 15 s.
 
-**It found no wrong value in 2,843,510, but its verdict is a failure:** no live fold served a read, so that path went unchecked. We did not find why. While the one node was down, writes paused for 2.1 s, and none of 2,703 scores was refused.
+**It found no wrong value in 2,843,510, but its verdict is a failure:** no live fold served a read, so that path went unchecked. [A later run](#300-nodes-pass) passed. While the one node was down, writes paused for 2.1 s, and none of 2,703 scores was refused.
 Nodes on the most starved machines were taken for dead every few seconds throughout, and 10,052 calls were refused as stale. **Five nodes ran out of their 96 MiB of heap,** at least three of them after the clients had stopped. We did not trace that.
 
 | A new topic | First under 5 s of lag | Under 2.5 s, for 5 s |
@@ -264,7 +265,7 @@ Nodes on the most starved machines were taken for dead every few seconds through
 | Another such | 16 s | 33 s |
 | 1,200 with `partitioner: furrow`, beside the checker's tables | 73 s | Not in 120 s |
 
-Our call for the table's lag asks every shard, and itself took 1 to 3 s, which is counted in. **So the target of 30 s is met only at the lag that scores allow, and only without ranges.** The ranged topic was not profiled.
+Our call for the table's lag asks every shard, and itself took 1 to 3 s, which is counted in. **So the target of 30 s is met only at the lag that scores allow, and only without ranges.** The ranged topic was not profiled; [a later one was](#a-ranged-topic-on-300-nodes).
 
 The second round held 516 core-hours. About ten starts or runs were void, most because a driver started late or was starved.
 
@@ -275,3 +276,88 @@ The second round held 516 core-hours. About ten starts or runs were void, most b
 | Does [fetching ahead](stream-readers.md#fetching-and-reading-by-turns) cure the staleness after a power cut? | It gains 70% through a link that we slowed by hand. Only real machines show whether the link was the cause there, and what else is. | 3 of 8 cores, four drivers and a broker |
 | Does `fraud` go through the loss of one of twelve machines, at a rate that they hold? | It takes three times the cores that one has, and no earlier run was clean. | 12 of 8 cores, four drivers and a broker |
 | Do 300 nodes pass the history checker, with enough heap and a live fold? Where does a ranged topic's start go? | 96 nodes were bound by the machine. | 15 of 8 cores, the checker and a broker |
+
+These machines had no AVX-512. A calm request took 269 µs in one window of 16 s, against 245 on the earlier ones. The old build is `7a3835e0a`, and the new one adds `27c0c20c2` and `adc9452dc`.
+
+## Nine more power cuts
+
+```sh
+furrow bench --url URLS --brokers BROKER --shape harrow --borrowers 3000 --quick-set-up --drivers 4 --driver I --start-at T \
+  --rate 40000 --warmup 60s --ramp 40s --duration 150s --connections 2000 --check-every 1000
+```
+
+Each run began from the same stored set-up. One machine lost power about 20 s into the measured time, and was started 50 s later. The broker had 4 cores, and each driver 8. None of 6,005 checked answers was wrong in any run.
+The third build is the new one with [a change to the governor](../experiments/governor/curable-growth.patch). From run 3 on, each build also logged the governor's state.
+
+| Build | Run | Missed in the minute after | Of all 150 s | Spans with stale refusals | What the hosts withheld |
+|---|---|---|---|---|---|
+| Old | 1 | 16% | 21% | 30 s, as the node returned | Up to 5 cores of a driver, whose events were 2 s late then |
+| | 3 | **88%** | 64% | **115 s,** with a lag of up to 14 s | About half of the broker for 30 s, and up to 1.7 cores of a survivor |
+| | 7 | 26% | 25% | None | Up to 1.4 of a survivor |
+| New | 2 | 42% | 25% | 30 s | 2.3 to 3.7 of a survivor, for the first 25 s |
+| | 4 | 12% | 12% | None | Up to 1.6 of the broker, for 10 s |
+| | 9 | 7.5% | 7.3% | None | Up to 0.9 of a survivor |
+| Third | 5 | 37% | 19% | 5 s | 1 to 3.4 of a survivor, for a minute |
+| | 6 | 11% | 8.2% | None | Up to 1.4 of a survivor |
+| | 8 | 17% | 25% | 20 s, as the node returned | Up to 3.3 of a survivor then |
+
+Two more starts were void, because a driver took 26 and 36 s to start.
+
+- **Run 3 repeated the failure,** with three or four idle cores on each survivor. The runs that fetched ahead were stale only while a survivor lost 2 cores or more. But none had a broker so starved for so long, so the proof of that cure is [the slowed link](stream-readers.md#fetching-and-reading-by-turns).
+- **Two of these machines are too few for 40,000 requests/s.** With quiet hosts the new build refused about 3 to 10% for overload throughout, with 1.3 to 1.7 cores idle, while the loops waited for a core longer than they ran.
+- **A takeover costs the first 5 to 10 s.** The gained partitions make a reader's backlog leap, which the governor takes for growth. It cut the loops' share to 15 or 22%, and gives back only 4.5% every 0.1 s.
+  It also cut it by half for backlogs of 0.2 s, which swing with every fetch.
+- **The third build bounds a growth by what a free core would give the reader,** and weighs it by the backlog's length. The small cuts left its trace. But its misses are within the hosts' noise, and it answers a flood later, which we did not measure. So we left it out.
+- **The node's return costs as much as its loss.** For about 20 s a survivor sends it some 100 MB/s of its log, which nothing paces, and 15 to 50% were refused. Reading the log was 7% of a survivor's profile. Pacing it was not tried.
+
+The new build then ran at lower rates, once each, with 7.5 events a request.
+
+| Requests/s | Missed | p99 by driver, ms | Worst 5 s p99, ms | Wrong |
+|---|---|---|---|---|
+| 20,000 | 27 of 3 M | 23 to 45 | 159, at the cut | 0 of 3,003 |
+| 30,000 | 274 of 4.5 M | 36 to 42 | 117, at the cut | 0 of 4,504 |
+
+Both missed under 0.01% of the minute after the cut. Most of their misses came as the node returned.
+
+## `fraud` through the loss of a machine
+
+Twelve machines had 12,000 borrowers, `--ranged`, and four drivers at 20,000 requests/s for 130 s. One lost power 30 or 40 s in, and was started 50 s later. Its shards had new primaries within about a second, and no score was stale.
+They ran the third build above. A request took about 1,200 µs. None of 2,601 checked answers was wrong in either run, with the drivers' clocks at most 33 to 54 ms apart by their own measure.
+
+| Run | Missed | p50 ms | p99 ms | |
+|---|---|---|---|---|
+| 1 | 0.9% | 13 to 14 | About 980 | Another node lost 3.5 to 5.4 cores from before the cut to the end. |
+| 2 | 13 of 1.95 M, at three drivers | 13 to 14 | 66 to 77 | The fourth driver lost up to 4.4 cores, and missed 2.6%. |
+
+In the second, the span of the cut had a p99 of 174 to 270 ms. No span held 15 ms, and the median one had 36.
+
+**The first run's misses were the starved node's.** It was called slow for only 9 s, and in the one span that lay within those the p99 fell from 1,035 ms to 27. By reading, a host withholds cores in bursts, so the median wake-up that the verdict goes by stays short.
+We built [a verdict from Linux's steal time](../experiments/stolen-time/host-symptom.patch). By the first run's samples its sign held for that node in 82 of 128 seconds, for one other in 16, and never for the rest.
+The second run had it, but no host then withheld half of a node, so it never spoke. It is left out until a run has shown its gain.
+
+## 300 nodes pass
+
+Fifteen machines ran 20 nodes each, with the new build, 1,200 shards and TLS. All but the five members had heaps of 256 MiB, and only the first compiler. The checker had `--storm`, seed 5902 and seven minutes.
+A node was killed for 25 s; a machine with a member lost power for 20 s; five machines were cut off for 20 s; and all nodes were cut from the broker for 15 s.
+
+**It passed, with 4,414,074 values checked and 9,703 reads of live folds.** No heap ran out. 8,020 calls were refused as stale.
+The checker counts live folds only on the nodes that it is given, which is probably why it had seen none. This time it was given 90. It asks each of them again at the end, which with its judging took over ten minutes.
+
+## A ranged topic on 300 nodes
+
+Each topic had 1,200 partitions, and a heartbeat for each every 0.4 s. Our call for the lag took 1 to 5 s, which is counted in.
+
+| Topic | The broker's index files | What the lag did |
+|---|---|---|
+| Beside the checker's tables | As by default, 10 MB | It was 2.7 s after 17 s. The watermark then stood still for 45 s. |
+| Another, while four nodes froze for 1.5 s each | The same | It stood still from the same moment, for 25 s. |
+| On new nodes, whose primaries were still moving | 64 KiB | It was first under 5 s after 30 s, and then between 2 and 7. |
+| Another, on those nodes | 64 KiB | It was never over 4.2 s. |
+
+**The long stall was our broker's.** We first suspected a stuck reader, since a new one is given 38 s. But the readers were polling, and our producer's own flush had taken 22 s, while the broker's threads were in the kernel.
+After 14 s each partition has 4 KiB, and so its first index entry. Our guess is that the first touch of 2,400 mapped files is slow on those disks. With `segment.index.bytes=65536` there was no stall. The earlier 73 s probably had that cause too.
+
+What is left of a start is 15 to 25 s in which 20 nodes on each machine load Kafka's classes and connect. The profile is flat: the reader's thread has 14%, and asking the brokers 9%.
+A topic of 48 partitions without ranges came under 5 s after 18 s.
+
+This round held 241 core-hours. The three machines and their drivers idled for ten minutes of it, behind a command that waited for `fraud`'s set-up.

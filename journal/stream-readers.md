@@ -96,7 +96,12 @@ Kafka's consumer sends no fetch to a broker while it holds any of that broker's 
 
 We repeated it with a relay that gave each connection 30 MB/s. One node of 12 shards read 4 M waiting events of 97 packed bytes, on four busy cores. The link allows 309,000 a second.
 
-RESULTS
+| Events a second, one run each | At 30 MB/s | Without a limit: new, then warm |
+|---|---|---|
+| Before | 164,000 | 342,000; 448,000 |
+| With both changes below | 280,000 | 328,000; 410,000 |
+
+[On separate machines](separate-machines.md#nine-more-power-cuts), the old reader failed in the same way again once its broker was starved.
 
 | Option | Verdict |
 |---|---|
