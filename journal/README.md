@@ -127,6 +127,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [gathering](gathering.md) | Scores that cross nodes |
 | | [stream-scale](stream-scale.md) | What a stream costs a node in a large cluster |
 | | [fourth-round](fourth-round.md) | What those gained together |
+| | [figures-of-0.6.0](figures-of-0.6.0.md) | Every run behind the figures of 0.6.0 |
 | | [events-and-upkeep](events-and-upkeep.md) | What is left of an event's cost, beside its floor |
 | | [six-steps](six-steps.md) | What each step toward half the CPU gained, copies with roles, the remaining budget, and Redis |
 | Project | [layout](layout.md) | Six folders, and the node's modules |

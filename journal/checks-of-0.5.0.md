@@ -81,7 +81,7 @@ A tester (a model) went from 0.4.0 to `ae0763ec`, back, and forward again.
 
 ## What the fixes cost
 
-[The main job](../docs/figures.md#the-main-job), by turns on an idle machine. No run had a miss or a wrong answer. Later fixes, which also touch scoring and ingest, are not timed.
+[The main job](figures-of-0.6.0.md#what-left-the-page), by turns on an idle machine. No run had a miss or a wrong answer. Later fixes, which also touch scoring and ingest, are not timed.
 
 | Build | Requests per CPU-second | p99, ms |
 |---|---|---|

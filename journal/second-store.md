@@ -5,7 +5,7 @@
 
 ## By turns
 
-Each comparison had a virtual machine of 32 AMD EPYC cores to itself, and used [the three nodes' command](../docs/figures.md#the-main-job).
+Each comparison had a virtual machine of 32 AMD EPYC cores to itself, and used [the three nodes' command](figures-of-0.6.0.md#what-left-the-page).
 Its two set-ups ran at once, on 16 cores each. They measure the daily upkeep, so a commit's three runs share that figure. No run had a miss, a wrong answer or a caveat.
 
 | In order | Per CPU-second | Server µs an answer | Upkeep charged, µs | p99 ms | Freshness p99 ms | Waited for the host, s |

@@ -69,7 +69,7 @@ requests per CPU-second and `7a663c9` 1,439-1,588. The same comparison put `a138
 
 ## The baseline
 
-It is `5220c06c`, at 10,000 requests/s. [The figures](../docs/figures.md#the-main-job) have the command. This was another machine of the same kind, with a quieter host,
+It is `5220c06c`, at 10,000 requests/s. [A later entry](figures-of-0.6.0.md#what-left-the-page) has the command. This was another machine of the same kind, with a quieter host,
 and each set-up ran alone, in 311 and 357 s. No run had a miss, a caveat or a wrong answer.
 
 | Nodes, in order | Per CPU-second | Server µs an answer | p99 ms | Broker µs | Interrupts µs | Events' upkeep in the run, µs | Waited, s |

@@ -3,7 +3,7 @@
 **Problem.** After [the second round](second-round.md) a request took about 390 µs, against a target of 150. That round went part by part, so this one looked at the whole node:
 its threads, memory and collector. **No trial gained, and the product is unchanged.** The round did measure twelve nodes and an archive for the first time.
 
-Unless they say otherwise, runs used [the three nodes' command](../docs/figures.md#the-main-job) on a virtual machine of 32 cores that ran nothing else. [The scripts](../experiments/third-round/README.md) are kept.
+Unless they say otherwise, runs used [the three nodes' command](figures-of-0.6.0.md#what-left-the-page) on a virtual machine of 32 cores that ran nothing else. [The scripts](../experiments/third-round/README.md) are kept.
 
 ## What each trial gained
 
