@@ -68,7 +68,8 @@ Four runs passed the script's own time limit, and left no figures: both of `sick
 | The disk's mean over days 45-60, and 385-400 | 49.4 and 49.6 MB | 56.3 and 98.0 MB |
 | In the archive at the end | 574 MB, in 858 files | 525 MB, in 286 files |
 
-The disk gains a steady 0.12 MB a day. That, and the missing files, would fit the 20 nightly loads staying on the disk. It is a guess: the files were not listed, and the script's tiny loads may be the cause.
+The disk gained a steady 0.12 MB a day, which looked like a regression. **The script was the cause.** Its `-Dfurrow.miniature` has needed the simulation's jar since that left a node's class path, so its tiny loads were too small to leave the disk.
+With the jar, `4f5fc558` had 49.4 and 49.6 MB, and 574 MB in 858 files, just as 0.4.0 did. Year-old reads took 96 to 195 ms, and 142 to 285 in the first run.
 
 ## The catalog
 
