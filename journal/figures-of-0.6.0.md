@@ -5,7 +5,15 @@ That page has the commands. No checked answer was wrong. "Waited" is the time fo
 
 ## The main job
 
-[The fourth round](fourth-round.md) has the runs at 20,000 requests/s up to `e4290461`.
+[The fourth round](fourth-round.md) has the runs at 20,000 requests/s up to `e4290461`. These are the last, by turns, with a fresh set-up for each commit. None had a miss or a caveat, and the cores waited at most 2 s.
+
+| Commit | Per CPU-second | p50, ms | p99, ms | Worst 10 s, ms | µs of upkeep |
+|---|---|---|---|---|---|
+| `e9776c7f`, the baseline | 2,129; 2,239; 2,213 | 0.83; 0.84; 0.84 | 8.3; 7.3; 7.7 | 14.0; 9.2; 9.8 | 65; 65; 73 |
+| `30d0d502` | 3,915; 4,021; 3,945 | 0.95; 0.94; 0.92 | 5.3; 4.4; 4.9 | 10.4; 5.9; 8.7 | 37; 37; 38 |
+
+The medians' ratio is 1.78, where `e4290461` had 1.73. That shows no gain, since the baseline was faster too. The charge for upkeep, which each set-up measures once, was about a quarter lower on both sides.
+A request took 89 µs of scoring, 41 of sockets and reads, 20 of applying, 18 of compilers, 17 of Kafka, 15 of peers and logs, and 7 of the registry.
 
 At 40,000 requests/s, `461acd18` ran with plain callers and the Java client by turns, from one set-up. A fixed warm-up of 80 s stood in for `--warm`, and left the compilers 2.4 to 2.8% of the CPU, where that option asks for under 2%.
 The cores waited 1 to 8 s in each run.

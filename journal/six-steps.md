@@ -1,7 +1,7 @@
 # Six steps toward half the CPU
 
 **Problem.** The main job was to cost half of what the baseline `e9776c7f` takes, or 235 µs a request at 20,000 requests/s. The plan had six steps, each with an estimate of its gain.
-**The aim is missed:** `e4290461` takes 273 µs, and so answers [1.73 times as many](fourth-round.md) for its CPU. This entry closes the account. It adds the trials that were lacking, and puts what is left beside its floor.
+**The aim is missed:** `e4290461` takes 273 µs, and so answers [1.73 times as many](fourth-round.md) for its CPU. [The final build](figures-of-0.6.0.md#the-main-job) has 1.78. This entry closes the account. It adds the trials that were lacking, and puts what is left beside its floor.
 
 Unless they say otherwise, the new figures are of `461acd18`, on three cores of a shared Xeon with a load of 90 to 150. So rivals took turns within one process where they could, and **no latency here means much.**
 
