@@ -28,6 +28,39 @@ That script asks about 300 questions on each of three nodes: reads at past insta
 It asks again after the upgrade, after the finish, after the nightly job and a restart, and of clusters restored from the backup and the archive. A new answer may add keys, but no mark.
 Release 0.5.0 goes forward one node at a time, all the way back and forward again, while a client writes and scores.
 
+## The whole pass, after the last change
+
+All ran once at `30d0d502`, five or six at a time on cores of their own, with nothing else on the machine. Most kept their cores full.
+No run lost a write or changed an answer. Two runs and one planted lie failed, and none was repeated.
+
+| Seed | Run | Cores | Verdict |
+|---|---|---|---|
+| 11001 | 1 | 7 | Passed, 229,989 calls |
+| 11002 | 2 | 6 | Passed, 203,752 calls. With one node away, writes paused for at most 2.1 s. No decision was lost, though a node was killed. |
+| 11003 | 3 | 7 | Passed, 138,896 calls |
+| 11004 | 4 | 6 | **Failed** one check of `status`, [as below](#status-and-clocks-that-were-met). Its 231,090 calls had no violation. |
+| 11005 | 5 | 6 | Passed, 187,137 calls |
+| 11006 | 6 | 7 | Passed, 244,923 calls |
+| 11007 | 7, with power cuts | 7 | Passed, 261,838 calls |
+| 11008 | 8 | 7 | Passed, 270,115 calls. The replacement of a node again did nothing. |
+| 11009 | 9, with power cuts | 6 | Passed, 263,706 calls |
+| 11010 | 10, under `format: debezium` | 6 | Passed, 112,340 calls |
+| 11011 | 10, with flattened feeds at level 5 | 6 | **Failed** 20 values of two erased accounts, [as below](#a-deletion-outlasts-dropped-records). |
+| 11020 | `furrow faults local --archive --erasures --faults 9` | 12 | Passed, 2,475,597 values. It drew no split or move, so it does not answer the slow moves of 10101 and 10102. |
+| 11021 | The recorder through an upgrade from `c1bf624f`, with one node going back | 6 | Passed, 135,513 calls. A restart paused writes for at most 0.6 s. |
+| 11045 | `c1bf624f` forward, back and forward, and its backup and archive | 6 | Passed |
+| 11040 | Data and backups of `11d870b`, `7a663c9`, `f3a394f8` and `3db9f89a`, and the last one's archive | 6 or 7 for two | Passed |
+| 11100 to 11115 | The fuzzer of marks | 7, shared with the next | Passed |
+| 11030, 11031 | The fuzzer of values with the new aggregates, over imports and over 80 days | | Passed, 99,143 values |
+| | Lies planted in the records of runs 1 and 10 | 7 | **One of 53 counts as missed.** It removed a record from the one topic that may lose records, so the check of Kafka allowed it. Three other checks objected. |
+
+The recorder's script for a retention across an upgrade was not run.
+
+### Status and clocks that were met
+
+Two of three clocks were put back 40 s, and the check wanted `status` to say so once the nodes had restarted. That took 92 s. The leader had warned while the difference fell from 39.9 s to 10.8 s, since time then runs at half speed.
+By the check, the cluster's time had met those clocks, and there was rightly nothing to report. So the check's premise was wrong. It should ask while the difference is over 10 s, and it has not been mended.
+
 ## Before the last changes
 
 These had eight cores of a machine whose load average was 50 to 130. Idle-priority builds ran on those cores too.
@@ -50,6 +83,7 @@ These had eight cores of a machine whose load average was 50 to 130. Idle-priori
 
 A flattened view had several rows for an account that had been erased. One key was deleted, and then got a row and a deletion that were both dated before the erasure, and so dropped.
 Another key's row, dated before the first deletion, then read as an unmarked null although the database had it. Release 0.5.0 showed the same kind of fault.
+Under seed 11011, one account had a deletion, a later row, and then a row that the erasure dropped, after which the deletion hid another key's row again. The second account also read as an unmarked null, and was not traced.
 It was left alone: after `upgrade finish` such a view is `degraded` until it moves to `format: debezium`.
 
 ### A row counted twice in a snapshot
@@ -69,3 +103,4 @@ A snapshot had voided the changes before it that were still in the topic. Since 
 | `EveryWayInTest`, `ConnectorChecksTest`, `NamedKeysTwinTest`, `ErasedIdsTest`, `DebeziumChangesTest`, `BackgroundTest` | They gain cases, and the first loses an exemption. | As strict or stricter |
 | The benchmark's neighbours | They connect before the measured time. | Easier, since the nodes no longer meet those handshakes in it. |
 | 18 scripts of earlier bugs | They use `format: debezium`. | As strict or stricter, once one that takes `not_available` for a mark first shows a plain value. |
+| The script of an outage in slow time | Its `max_lag` went from 48 s to 72, since a restart now has a warm-up. | Its check of the answer's status is looser. Its check of the lag is the same, and would still show the bug. |
