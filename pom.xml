@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.furrow</groupId>
   <artifactId>furrow</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A distributed bitemporal feature store with gated model promotion.</description>
 

@@ -62,7 +62,7 @@ spec:
       initContainers:
         # A node notes in its identity folder that the cluster is founded, so the folder must last.
         - name: identity
-          image: furrow:0.6.0
+          image: furrow:0.7.0
           command:
             - sh
             - -c
@@ -84,7 +84,7 @@ spec:
             - {name: kept-identity, mountPath: /var/lib/furrow/identity}
       containers:
         - name: node
-          image: furrow:0.6.0
+          image: furrow:0.7.0
           args:
             - node
             - --identity=/var/lib/furrow/identity

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.furrow</groupId>
     <artifactId>furrow-dist</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>furrow-dist-cli</artifactId>
   <packaging>pom</packaging>

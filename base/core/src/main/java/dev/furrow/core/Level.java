@@ -36,7 +36,9 @@ public enum Level {
    * parts go by its table's zone. A purge nulls keys in other entities' rows, and a cutoff takes
    * withdrawn rows. Logs have compact rows, and a node keeps its newest catalog in parts.
    */
-  V0_6(6);
+  V0_6(6),
+  /** Release 0.7.0. */
+  V0_7(7);
 
   /**
    * The lowest level at which this release runs. It opens the data of a lower one after a full
