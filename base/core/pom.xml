@@ -21,5 +21,11 @@
       <groupId>com.dynatrace.hash4j</groupId>
       <artifactId>hash4j</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+      <!-- Only Repeated logs, which the Java client does not use. -->
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 </project>

@@ -1,17 +1,18 @@
 package dev.furrow.net;
 
+import dev.furrow.core.Repeated;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorChooserFactory;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the processor's caches cold for every request, and shares no system call between two.
  */
 public final class Crew implements EventExecutorChooserFactory {
-  private static final long REVIEW_MILLIS = 100;
+  private static final Duration REVIEW_PAUSE = Duration.ofMillis(100);
 
   /** One of a crew's loops. */
   public static final class Member {
@@ -107,12 +108,9 @@ public final class Crew implements EventExecutorChooserFactory {
 
   /** The group calls this once it has made its loops. */
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The reviews end with their loop.
   public EventExecutorChooser newChooser(EventExecutor[] executors) {
     loops = Arrays.stream(executors).map(EventLoop.class::cast).toList();
-    loops
-        .getFirst()
-        .scheduleWithFixedDelay(this::review, REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+    var _ = Repeated.on(loops.getFirst(), "staffing", REVIEW_PAUSE, this::review);
     return this::anyLoop;
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Repeated;
 import dev.furrow.net.MessageType.Lane;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -94,8 +95,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       received.put(lane, new LongAdder());
     }
     control.listen(self.listenHost(), self.address().peerPort(), this::accept);
-    long idle = idleAfter.toNanos();
-    control.group().scheduleWithFixedDelay(this::closeIdleLinks, idle, idle, TimeUnit.NANOSECONDS);
+    Repeated.on(control.group(), "idle-links", idleAfter, this::closeIdleLinks);
   }
 
   private void closeIdleLinks() {

@@ -8,6 +8,7 @@ import dev.furrow.client.Request;
 import dev.furrow.client.Response;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Repeated;
 import dev.furrow.core.backup.Backup;
 import dev.furrow.core.backup.BackupPlan;
 import dev.furrow.core.backup.Lease;
@@ -64,8 +65,7 @@ final class BackupDownload {
     ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor();
     ExecutorService copiers = Executors.newFixedThreadPool(SHARDS_AT_ONCE);
     try {
-      long every = Lease.TERM.toSeconds() / 8;
-      var _ = renewer.scheduleAtFixedRate(this::renewAll, every, every, TimeUnit.SECONDS);
+      var _ = Repeated.on(renewer, "lease-renewal", Lease.TERM.dividedBy(8), this::renewAll);
       List<Future<Backup.Shard>> shards =
           plan.leases().stream()
               .map(lease -> copiers.submit(() -> copyShard(lease.shard())))

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Json;
+import dev.furrow.core.Repeated;
 import dev.furrow.core.Times;
 import dev.furrow.files.ResultFile;
 import dev.furrow.files.TableWriter;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -136,9 +136,8 @@ final class DemoData implements AutoCloseable {
   }
 
   void startStream() {
-    var _ =
-        stream.scheduleAtFixedRate(
-            this::sendRandomEvent, 0, 1000 / EVENTS_PER_SECOND, TimeUnit.MILLISECONDS);
+    Duration pause = Duration.ofSeconds(1).dividedBy(EVENTS_PER_SECOND);
+    var _ = Repeated.on(stream, "demo-stream", pause, this::sendRandomEvent);
   }
 
   void sendApplicantEvent(String id, Instant time, String type, BigDecimal amount) {

@@ -1,5 +1,6 @@
 package dev.furrow.store.engine;
 
+import dev.furrow.core.Repeated;
 import dev.furrow.store.CorruptStoreException;
 import dev.furrow.store.Heritage;
 import dev.furrow.store.Loads;
@@ -17,6 +18,7 @@ import dev.furrow.store.table.LoadCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +42,7 @@ import org.slf4j.LoggerFactory;
 /** What the stores of one node share: a memory budget, and threads that flush and compact. */
 public final class Storage implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
-  private static final long MAINTENANCE_MILLIS = 250;
+  private static final Duration MAINTENANCE_PAUSE = Duration.ofMillis(250);
 
   /** Longer merges have a thread of their own, so that small segments never pile up behind them. */
   private static final long LONG_MERGE_BYTES = 256L << 20;
@@ -94,9 +96,7 @@ public final class Storage implements AutoCloseable {
     longMergeThreads = Background.UPKEEP.pool("store-long-merge", (threads + 1) / 2);
     ageingThread = Background.BULK.pool("store-ageing", 1);
     timer = Executors.newSingleThreadScheduledExecutor(daemons("timer"));
-    var _ =
-        timer.scheduleWithFixedDelay(
-            this::maintain, MAINTENANCE_MILLIS, MAINTENANCE_MILLIS, TimeUnit.MILLISECONDS);
+    var _ = Repeated.on(timer, "store-maintenance", MAINTENANCE_PAUSE, this::maintain);
   }
 
   /** Call it before a store is opened. */

@@ -6,6 +6,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
+import dev.furrow.core.Repeated;
 import dev.furrow.core.Times;
 import dev.furrow.net.LocalNode;
 import dev.furrow.net.MessageType;
@@ -53,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a reader for each topic of which the registry has assigned this node some partitions. */
 public final class KafkaIngest implements RouteGroup, AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
-  private static final long CHECK_MILLIS = 200;
+  private static final Duration CHECK_PAUSE = Duration.ofMillis(200);
 
   private static final Duration DELETION_NOTICE = Duration.ofDays(7);
 
@@ -79,7 +80,6 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("kafka-supervisor").daemon().factory());
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The check runs until close().
   public KafkaIngest(
       LocalNode self,
       Path dataFolder,
@@ -111,7 +111,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
     timeline.watch(
         Symptom.STREAMS, () -> longest(readers.values().stream().map(TopicReader::delay)));
     timeline.watch(Symptom.LINK, () -> longest(reaches.values().stream().map(Reach::linkWait)));
-    supervisor.scheduleWithFixedDelay(this::supervise, 0, CHECK_MILLIS, TimeUnit.MILLISECONDS);
+    var _ = Repeated.on(supervisor, "kafka-supervisor", CHECK_PAUSE, this::supervise);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.furrow.server.node;
 
+import dev.furrow.core.Repeated;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.internal.ThreadExecutorMap;
@@ -48,11 +49,10 @@ final class CallWatch {
       own.add(call, now);
       return;
     }
-    long patience = call.dueAt() - now;
+    Duration patience = Duration.ofNanos(call.dueAt() - now);
     Future<?> timer =
-        ForkJoinPool.commonPool()
-            .scheduleWithFixedDelay(
-                () -> call.look(System.nanoTime()), patience, patience, TimeUnit.NANOSECONDS);
+        Repeated.on(
+            ForkJoinPool.commonPool(), "call-watch", patience, () -> call.look(System.nanoTime()));
     var _ = call.result().whenComplete((_, _) -> timer.cancel(false));
   }
 

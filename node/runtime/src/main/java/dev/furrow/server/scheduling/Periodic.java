@@ -1,19 +1,15 @@
 package dev.furrow.server.scheduling;
 
-import dev.furrow.core.FurrowException;
+import dev.furrow.core.Repeated;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Repeats a step on a virtual thread. A step that fails is simply tried again. One that was under
  * way at a crash is left out for as long as the {@link CrashGuard} says.
  */
 public final class Periodic implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Periodic.class);
-
   private final Semaphore wakes = new Semaphore(0);
   private volatile boolean closed;
 
@@ -54,13 +50,19 @@ public final class Periodic implements AutoCloseable {
         var _ = wakes.tryAcquire(rest.toNanos(), TimeUnit.NANOSECONDS);
         Thread.sleep(pause);
         wakes.drainPermits();
-        step.run();
+        Repeated.attempt(name, () -> runQuietOnceClosed(step));
       } catch (InterruptedException e) {
         return;
-      } catch (RuntimeException e) {
-        if (!closed && !FurrowException.of(e).code().retryable()) {
-          LOG.warn("The job {} failed, and will run again", name, e);
-        }
+      }
+    }
+  }
+
+  private void runQuietOnceClosed(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      if (!closed) {
+        throw e;
       }
     }
   }

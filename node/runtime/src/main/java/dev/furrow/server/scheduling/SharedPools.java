@@ -1,5 +1,6 @@
 package dev.furrow.server.scheduling;
 
+import dev.furrow.core.Repeated;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -15,7 +16,7 @@ public final class SharedPools {
   private static final long LONGEST_START = Duration.ofMillis(500).toNanos();
 
   /** The common pool shrinks once it has had no work for 30 s. */
-  private static final long STIR_SECONDS = 10;
+  private static final Duration STIR_PAUSE = Duration.ofSeconds(10);
 
   private SharedPools() {}
 
@@ -24,7 +25,7 @@ public final class SharedPools {
     ForkJoinPool common = ForkJoinPool.commonPool();
     fill(common, common.getParallelism());
     fill(Thread::startVirtualThread, Runtime.getRuntime().availableProcessors());
-    var _ = common.scheduleWithFixedDelay(() -> {}, STIR_SECONDS, STIR_SECONDS, TimeUnit.SECONDS);
+    var _ = Repeated.on(common, "stir", STIR_PAUSE, () -> {});
     SpareCarriers.start();
   }
 

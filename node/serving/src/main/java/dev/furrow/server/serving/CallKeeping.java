@@ -3,17 +3,18 @@ package dev.furrow.server.serving;
 import dev.furrow.core.DataPlace;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Micros;
+import dev.furrow.core.Repeated;
 import dev.furrow.core.Times;
 import dev.furrow.timeline.Timeline;
 import dev.furrow.timeline.wire.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +41,6 @@ public final class CallKeeping implements AutoCloseable {
   private long savedForgottenBefore;
   private boolean failing;
 
-  @SuppressWarnings("FutureReturnValueIgnored") // It runs until it is closed.
   public CallKeeping(Path dataFolder, RecentCalls calls, Timeline timeline) {
     this.calls = calls;
     this.timeline = timeline;
@@ -50,7 +50,7 @@ public final class CallKeeping implements AutoCloseable {
     savedRevision = calls.revision();
     savedForgottenBefore = kept.forgottenBefore();
     firstMinute = new FirstMinute(timeline, kept.forgottenBefore());
-    writer.scheduleWithFixedDelay(this::save, 1, 1, TimeUnit.SECONDS);
+    var _ = Repeated.on(writer, "call-keeping", Duration.ofSeconds(1), this::save);
   }
 
   public FirstMinute firstMinute() {

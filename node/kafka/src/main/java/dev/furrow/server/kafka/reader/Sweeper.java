@@ -20,13 +20,16 @@ import dev.furrow.server.node.ShardCalls;
 import dev.furrow.store.ResetProgress;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
+import dev.furrow.store.pacing.Background;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +45,9 @@ public final class Sweeper {
   private static final int ROWS_PER_WRITE = 4_000;
 
   private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A virtual thread could not pay for its CPU. */
+  private static final ThreadFactory UPKEEP = Background.UPKEEP.threads("sweep");
 
   private record Task(int tableId, int shard) {}
 
@@ -68,7 +74,7 @@ public final class Sweeper {
   public void startDue() {
     Catalog catalog = timeline.catalog();
     List<Table> mirrors = catalog.tables().stream().filter(Table::isMirror).toList();
-    for (int shard : mirrors.isEmpty() ? List.<Integer>of() : timeline.shardMap().ids()) {
+    for (int shard : mirrors.isEmpty() ? List.<Integer>of() : catalog.shardMap().ids()) {
       if (self.equals(catalog.placement(shard).primary())) {
         mirrors.forEach(table -> start(table, shard));
       }
@@ -106,7 +112,9 @@ public final class Sweeper {
     ResetProgress progress = store.resetProgress(table.id());
     long readableAt = store.readableAt();
     if (progress.isDueForSweep() && readableAt >= progress.changedAt()) {
-      sweep(table, shard, store, requireNonNull(progress.reset()), readableAt);
+      Runnable sweep =
+          () -> sweep(table, shard, store, requireNonNull(progress.reset()), readableAt);
+      Futures.await(CompletableFuture.runAsync(sweep, task -> UPKEEP.newThread(task).start()));
     } else if (shard == timeline.shardMap().ids().getFirst()
         && isNews(table.id(), progress.sweptSince())) {
       long resetAt = Collections.min(sweptSince.onAll(timeline.time(), table.id()));
@@ -142,6 +150,7 @@ public final class Sweeper {
           if (due.size() == most) {
             send(table, shard, due);
           }
+          Background.pace();
           return true;
         });
     due.add(
