@@ -74,8 +74,9 @@ public final class Buckets implements AutoCloseable {
   private boolean isEmpty(Place folder) throws IOException {
     if (folder.isInBucket()) {
       String prefix = folder.key().isEmpty() ? "" : folder.key() + "/";
+      // A page may be short, or even empty, and yet not be the last.
       return client()
-          .listObjectsV2(list -> list.bucket(folder.bucket()).prefix(prefix).maxKeys(2))
+          .listObjectsV2Paginator(list -> list.bucket(folder.bucket()).prefix(prefix).maxKeys(2))
           .contents()
           .stream()
           .allMatch(object -> object.key().equals(prefix));

@@ -1,6 +1,8 @@
 package dev.furrow.archive;
 
 import dev.furrow.core.backup.ArchiveUrl;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,7 +99,7 @@ final class S3Objects implements ObjectStore {
       get.range("bytes=" + offset + "-");
     }
     try {
-      return client.getObject(get.build(), (_, bytes) -> reading.from(bytes));
+      return client.getObject(get.build(), (_, bytes) -> readOrRetry(reading, bytes));
     } catch (NoSuchKeyException e) {
       return null;
     } catch (SdkException | UncheckedIOException e) {
@@ -105,6 +107,14 @@ final class S3Objects implements ObjectStore {
         return null;
       }
       throw failure(e);
+    }
+  }
+
+  private static <T> T readOrRetry(Reading<T> reading, InputStream bytes) throws IOException {
+    try {
+      return reading.from(bytes);
+    } catch (WholeAnswers.CutShort e) {
+      throw e.toRetry();
     }
   }
 
