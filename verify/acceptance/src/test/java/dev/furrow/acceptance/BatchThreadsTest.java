@@ -43,6 +43,7 @@ class BatchThreadsTest {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final int BORROWERS = 48;
   private static final int BUSY = 6;
+  private static final int COUNTS = 4;
   private static final long START = Times.wallClock() - Times.DAY;
 
   private static FurrowClient client;
@@ -58,6 +59,13 @@ class BatchThreadsTest {
                     "s%d: {agg: sum, of: amount, where: 'amount > %d', window: 30d}"
                         .formatted(i, i))
             .collect(Collectors.joining(", "));
+    String counts =
+        IntStream.range(0, COUNTS)
+            .mapToObj(
+                i ->
+                    "n%d: {agg: count_distinct, of: shop, latest_per: amount, window: %dd}"
+                        .formatted(i, 2 + i))
+            .collect(Collectors.joining(", "));
     owner.apply(
         """
         sources:
@@ -66,8 +74,9 @@ class BatchThreadsTest {
         views:
           - {name: shops, version: 1, team: cards, source: visits,
              features: {n: {agg: count_distinct, of: shop, window: 30d}, %s}}
+          - {name: costly, version: 1, team: cards, source: visits, features: {%s}}
         """
-            .formatted(sums));
+            .formatted(sums, counts));
     for (int borrower = 0; borrower < BORROWERS; borrower++) {
       int k = borrower;
       client.write(
@@ -90,8 +99,9 @@ class BatchThreadsTest {
             .build();
     HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     try {
-      var training = http.sendAsync(large, HttpResponse.BodyHandlers.discarding());
-      await().atMost(PATIENCE).until(() -> analystsSeconds() > 3);
+      var training = http.sendAsync(large, HttpResponse.BodyHandlers.ofString());
+      await().atMost(PATIENCE).until(() -> analystsSeconds() > 3 || training.isDone());
+ assertThat(training.thenApply(HttpResponse::body)).isNotDone();
 
       Load patch = client.begin(LoadRequest.patch("visits"));
       patch.stage(Body.json(List.of(visit(0, 0))));
@@ -138,15 +148,18 @@ class BatchThreadsTest {
     return Map.of("k", borrower, "id", id, "at", at, "shop", "a shop, number " + id, "amount", id);
   }
 
-  /** Each label folds all the visits of a busy borrower, so a shard's part takes minutes. */
+  /**
+   * No label shares work with another: each chooses among all the visits of a busy borrower, once
+   * for each window. So 100,000 of them take many minutes, and only their caller can end that call.
+   */
   private static Map<String, Object> order(int count) {
-    List<String> features = List.of("shops@v1:n");
+    List<String> features = IntStream.range(0, COUNTS).mapToObj(i -> "costly@v1:n" + i).toList();
     String snapshot =
         client.post("/v1/training-sets", Map.of("features", features)).path("snapshot").asString();
     long end = Times.parse(snapshot);
     List<?> labels =
         IntStream.range(0, count)
-            .mapToObj(i -> Map.of("k", i % BUSY, "event_time", Times.format(end - i % 1_000)))
+            .mapToObj(i -> Map.of("k", i % BUSY, "event_time", Times.format(end - i)))
             .toList();
     return Map.of("features", features, "snapshot", snapshot, "labels", labels);
   }

@@ -36,9 +36,12 @@ final class Session implements AutoCloseable {
 
   private static final Set<Table> WITH_NUMBERS = EnumSet.of(Table.EVENTS, Table.BUSY, Table.DEEP);
   private static final long PATIENCE = 3 * Times.MINUTE;
+
+  /** A call whose time is up is {@code EXPIRED} if the node notices before the client does. */
   private static final Set<ErrorCode> WORTH_REPEATING =
       EnumSet.of(
           ErrorCode.UNAVAILABLE,
+          ErrorCode.EXPIRED,
           ErrorCode.OVERLOADED,
           ErrorCode.OUTCOME_UNKNOWN,
           ErrorCode.STALE,
