@@ -5,7 +5,8 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 # Tools in the shape of tests, which run only when a system property asks for them.
-ON_REQUEST = ("ReleasedFormatsTest.writesThisReleasesFixture", "ReplicationCostTest.")
+# GoingBackTest runs only in a checkout that has the earlier releases in its history.
+ON_REQUEST = ("ReleasedFormatsTest.writesThisReleasesFixture", "ReplicationCostTest.", "GoingBackTest.")
 
 
 @dataclass

@@ -2,9 +2,11 @@ package dev.furrow.store;
 
 import dev.furrow.core.Cutoff;
 import dev.furrow.core.ErasedRows;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** Where a store learns of loads. It must be at least as new as any time applied or read. */
 @FunctionalInterface
@@ -27,10 +29,29 @@ public interface Loads {
     return List.of();
   }
 
+  /** The cluster's, as far as the node knows. It only rises. */
+  default Level level() {
+    return Level.NEWEST;
+  }
+
   /** For a store that has erasures and retentions too. */
   static Loads withRemovals(
       Loads loads, IntFunction<ErasedRows> erased, IntFunction<List<Cutoff>> cutoffs) {
+    return ofCluster(loads, erased, cutoffs, loads::level);
+  }
+
+  /** The same, in a cluster that may be in the middle of an upgrade. */
+  static Loads ofCluster(
+      Loads loads,
+      IntFunction<ErasedRows> erased,
+      IntFunction<List<Cutoff>> cutoffs,
+      Supplier<Level> level) {
     return new Loads() {
+      @Override
+      public Level level() {
+        return level.get();
+      }
+
       @Override
       public List<LoadState> of(int tableId) {
         return loads.of(tableId);

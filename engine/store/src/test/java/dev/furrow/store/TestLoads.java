@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.core.Level;
 import static dev.furrow.core.Times.NEVER;
 
 import dev.furrow.core.Cutoff;
@@ -17,6 +18,13 @@ final class TestLoads implements Loads {
   private final Map<Integer, List<LoadState>> byTable = new ConcurrentHashMap<>();
   private final Map<Long, Integer> tables = new ConcurrentHashMap<>();
   private final Map<Integer, List<Cutoff>> cutoffs = new ConcurrentHashMap<>();
+
+  volatile Level level = Level.NEWEST;
+
+  @Override
+  public Level level() {
+    return level;
+  }
 
   @Override
   public List<Cutoff> cutoffs(int tableId) {

@@ -80,10 +80,11 @@ final class StoreFolder implements CopyStore {
           node.storage()
               .open(
                   path,
-                  Loads.withRemovals(
+                  Loads.ofCluster(
                       table -> node.peers().catalog().loadStates(table),
                       table -> node.peers().catalog().erased(table),
-                      table -> node.peers().catalog().cutoffs(table)),
+                      table -> node.peers().catalog().cutoffs(table),
+ () -> node.peers().catalog().cluster().level()),
                   Rounds.of(shard),
                   heritage,
                   cause -> condemn(cause.getMessage()));

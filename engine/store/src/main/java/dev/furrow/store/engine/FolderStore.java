@@ -69,7 +69,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import dev.furrow.store.memory.SpilledBatch;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -132,8 +134,13 @@ public final class FolderStore implements ShardStore {
         new Flusher(segments, jobs, health, loads, storage.flushThreads(() -> awaiters.get() > 0));
     applier =
         new LogApplier(segments.state(), tables, loads, rounds, flusher, storage.budget(), health);
+    IntSummaryStatistics spilledRows = new IntSummaryStatistics();
     try {
-      segments.readSpills(applier::restore);
+      segments.readSpills(
+          (batch, tableId) -> {
+            applier.restore(batch, tableId);
+            spilledRows.accept(batch.rows());
+          });
     } catch (IOException | RuntimeException e) {
       applier.close();
       segments.close();
@@ -163,6 +170,10 @@ public final class FolderStore implements ShardStore {
     health.reportTo(listener);
     for (SegmentFile segment : tables.segments()) {
       var _ = jobs.submit(storage.compactionThreads(0), () -> visit(segment, segments::runHook));
+    }
+    if (spilledRows.getMax() > SpilledBatch.mostRows(loads.level())) {
+      // Release 0.6.0 wrote these in the middle of an upgrade. Every later save follows this flush.
+      var _ = applier.request(true);
     }
   }
 

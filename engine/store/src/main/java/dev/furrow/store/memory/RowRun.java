@@ -1,5 +1,6 @@
 package dev.furrow.store.memory;
 
+import dev.furrow.core.Level;
 import dev.furrow.store.block.ColumnSurvey;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Rows;
@@ -33,8 +34,9 @@ public final class RowRun {
   private int width;
   private int size;
 
-  public static int mostRows(int width) {
-    return Math.clamp(MAX_CELLS / Rows.strideOf(width), 1, MAX_ROWS);
+  /** A run becomes one batch of a spill. */
+  public static int mostRows(int width, Level level) {
+    return Math.clamp(MAX_CELLS / Rows.strideOf(width), 1, SpilledBatch.mostRows(level));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.furrow.store.memory;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Level;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.RowLayout;
 import dev.furrow.store.block.Rows;
@@ -33,7 +34,13 @@ public final class SpilledBatch {
   private @Nullable RowLayout layout;
   private int kind;
   private int width;
+  private int rows;
   private int end;
+
+  /** A release reads no longer batch than those of its level, so a larger run needs a new level. */
+  public static int mostRows(Level level) {
+    return level.isAtLeast(Level.V0_6) ? 256 : 128;
+  }
 
   static void beginTexts(int width, Buffer out) {
     out.varint(TEXTS);
@@ -62,11 +69,17 @@ public final class SpilledBatch {
   public void parse(Buffer bytes, int offset) {
     kind = in.at(bytes.bytes(), offset).count();
     width = in.count();
+    rows = 0;
     end = bytes.size();
   }
 
   public int width() {
     return width;
+  }
+
+  /** How many rows {@link #restoreTo} has found. */
+  public int rows() {
+    return rows;
   }
 
   /** Adds it to a tail of its width. */
@@ -82,7 +95,8 @@ public final class SpilledBatch {
     if (kind == LAYOUT_AND_ROWS) {
       layout = RowLayout.read(in, Rows.strideOf(width));
     }
-    run.reset(width, in.count(), width, in.bytes());
+    rows = in.count();
+    run.reset(width, rows, width, in.bytes());
     readKeys(run);
     if (!storeAsPacked(Objects.requireNonNull(layout), tail, run)) {
       Arrays.fill(run.textBytes, 0);

@@ -2,7 +2,9 @@ package dev.furrow.store.write;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
+import java.util.function.Supplier;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.IdColumn;
 import dev.furrow.core.rows.RowBatch;
@@ -53,11 +55,14 @@ final class Appender {
   private long otherBytes;
   private long passingBytes;
 
+  private final Supplier<Level> level;
+
   private boolean wantsFlush;
   private boolean wantsSave;
   private boolean hasLateRows;
 
-  Appender(MemoryBudget budget, Tables tables) {
+  Appender(MemoryBudget budget, Tables tables, Supplier<Level> level) {
+    this.level = level;
     this.budget = budget;
     allTables = tables;
     List<StringDictionary> saved = tables.dictionaries();
@@ -68,7 +73,7 @@ final class Appender {
   void append(StoreTable table, long loadId, RowBatch batch, long acceptedAt) {
     int width = Columns.FIRST_FIELD + batch.fieldCount();
     MemTable memory = begin(new Target(table, loadId), width);
-    int runs = Math.ceilDiv(batch.size(), RowRun.mostRows(memory.width()));
+    int runs = Math.ceilDiv(batch.size(), RowRun.mostRows(memory.width(), level.get()));
     int most = Math.ceilDiv(batch.size(), Math.max(1, runs));
     for (int from = 0; from < batch.size(); from += most) {
       run.reset(

@@ -86,7 +86,7 @@ public final class LogApplier {
     this.health = health;
     tails = budget.tails.newShare();
     others = budget.others.newShare();
-    appender = new Appender(budget, tables);
+    appender = new Appender(budget, tables, loads::level);
     plainEvents = new PlainEvents(tables, appender, budget, health);
     hidden = new HiddenCounts(state.rowsWhileSealed(), loads, health);
     resets = new Resets(tables, appender, health);
