@@ -658,3 +658,9 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1606](bugs/1606-deletion-under-another-name.md) | A deletion under `operation` or `action` was stored as a row |
 | [1607](bugs/1607-zone-spelt-by-its-id.md) | A zone that a row spelt by its id went by the reader's Java |
 | [1608](bugs/1608-converter-ignores-its-setting.md) | A converter ignored the setting that keeps a null |
+| [1650](bugs/1650-two-tests-failed-by-chance.md) | Two tests failed by chance |
+| [1651](bugs/1651-spills-that-0.5.0-cannot-read.md) | Before the finish, a node wrote spills that 0.5.0 could not read |
+| [1652](bugs/1652-spool-outlives-going-back.md) | Going back to 0.5.0 left a purged key in the decisions' spool |
+| [1653](bugs/1653-power-cut-takes-waiting-decisions.md) | A power cut took decisions that had waited for their shard |
+| [1654](bugs/1654-lost-decision-passes-for-erased.md) | A lost decision passed for an erased one |
+| [1655](bugs/1655-decision-at-an-erasures-instant.md) | A decision at an erasure's own instant was dropped |

@@ -2,8 +2,8 @@ package dev.furrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.furrow.core.Level;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.Level;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

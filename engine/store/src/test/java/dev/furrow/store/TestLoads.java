@@ -1,9 +1,9 @@
 package dev.furrow.store;
 
-import dev.furrow.core.Level;
 import static dev.furrow.core.Times.NEVER;
 
 import dev.furrow.core.Cutoff;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;

@@ -101,7 +101,7 @@ class BatchThreadsTest {
     try {
       var training = http.sendAsync(large, HttpResponse.BodyHandlers.ofString());
       await().atMost(PATIENCE).until(() -> analystsSeconds() > 3 || training.isDone());
- assertThat(training.thenApply(HttpResponse::body)).isNotDone();
+      assertThat(training.thenApply(HttpResponse::body)).isNotDone();
 
       Load patch = client.begin(LoadRequest.patch("visits"));
       patch.stage(Body.json(List.of(visit(0, 0))));

@@ -1,7 +1,5 @@
 package dev.furrow.acceptance;
 
-import java.nio.file.NoSuchFileException;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,12 +11,14 @@ import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
 import dev.furrow.client.Request;
-import dev.furrow.files.Folders;
 import dev.furrow.core.Times;
+import dev.furrow.files.Folders;
 import dev.furrow.local.LocalCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -226,7 +226,8 @@ class GoingBackTest {
 
   private List<JsonNode> answers(String url, long asOf) {
     List<String> features = new ArrayList<>();
-    WIDTHS.forEach(w -> features.addAll(List.of("spend" + w + "@v1:total", "spend" + w + "@v1:top")));
+    WIDTHS.forEach(
+        w -> features.addAll(List.of("spend" + w + "@v1:total", "spend" + w + "@v1:top")));
     WIDTHS.forEach(width -> features.add("state" + width + "@v1:f" + (width - 1)));
     features.add("state70@v1:f68");
     return Stream.concat(Stream.of("busy"), IntStream.range(0, 10).mapToObj(i -> "key" + i))

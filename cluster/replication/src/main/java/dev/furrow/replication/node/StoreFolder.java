@@ -84,7 +84,7 @@ final class StoreFolder implements CopyStore {
                       table -> node.peers().catalog().loadStates(table),
                       table -> node.peers().catalog().erased(table),
                       table -> node.peers().catalog().cutoffs(table),
- () -> node.peers().catalog().cluster().level()),
+                      () -> node.peers().catalog().cluster().level()),
                   Rounds.of(shard),
                   heritage,
                   cause -> condemn(cause.getMessage()));

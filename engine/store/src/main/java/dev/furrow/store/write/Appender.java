@@ -4,7 +4,6 @@ import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
-import java.util.function.Supplier;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.IdColumn;
 import dev.furrow.core.rows.RowBatch;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Adds rows to the memory tables that are being filled. It is used under the store's lock. */
 final class Appender {

@@ -1,6 +1,5 @@
 package dev.furrow.server.audit;
 
-import dev.furrow.catalog.Catalog;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -9,6 +8,7 @@ import dev.furrow.core.Times;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.DecisionId;
 import dev.furrow.server.decisions.ErasedDecisions;
+import dev.furrow.server.decisions.ErasedDecisions.Absence;
 import dev.furrow.server.decisions.KeysInDecisions;
 import dev.furrow.server.decisions.ShardedLog;
 import dev.furrow.server.node.ShardCall;
@@ -76,23 +76,25 @@ public final class DecisionSearch {
 
   /** Throws NOT_FOUND if the log has no such decision, and GONE if it was erased. */
   public Decision get(DecisionId id) {
-
     long deadline = System.nanoTime() + STORING_WAIT.toNanos();
+    Absence absence;
     do {
       long committed = Futures.await(timeline.barrier());
       Decision[] found = Futures.await(lookUp.onHash(id.entityHash(), committed, id));
-      Catalog catalog = timeline.catalog();
-      // Once a purge has taken the record, only the id tells whose it was.
-      if (found.length > 0
-          ? new ErasedDecisions(catalog).test(found[0])
-          : id.time() >= 0 && catalog.erasures().lastOfHash(id.entityHash()) >= id.time()) {
-        throw FurrowException.gone("this decision was erased with its entity");
-      }
-      if (found.length > 0) {
+      ErasedDecisions erased = new ErasedDecisions(timeline.catalog());
+      if (found.length > 0 && !erased.test(found[0])) {
         return found[0];
+      }
+      absence = found.length > 0 ? Absence.ERASED : erased.absenceOf(id);
+      if (absence == Absence.ERASED) {
+        throw FurrowException.gone("this decision was erased with its entity");
       }
       LockSupport.parkNanos(ShardedLog.INTERVAL.toNanos());
     } while (System.nanoTime() - deadline < 0);
+    if (absence == Absence.MAYBE_ERASED) {
+      throw FurrowException.gone(
+          "this decision was erased with its entity, or else its record was lost: an entity with its subject's key was erased, and the id does not tell whether it had the same type. The audit log lists unclean stops");
+    }
     throw FurrowException.notFound(
         id.wasIssued()
             ? "decision %s was made, but its record may be lost: the node that answered has yet to store it, or its machine or disk failed first. The audit log lists unclean stops, and `durable` requests lose no record"

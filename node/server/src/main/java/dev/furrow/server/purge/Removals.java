@@ -17,6 +17,7 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.Disclosure;
 import dev.furrow.server.decisions.ErasedDecisions;
+import dev.furrow.server.decisions.ErasureOrder;
 import dev.furrow.server.decisions.KeysInDecisions;
 import dev.furrow.server.kafka.rejects.ErasedRejects;
 import dev.furrow.server.loads.ErasedExamples;
@@ -107,7 +108,9 @@ final class Removals implements Removal {
             (erased, row) -> erased.test(Decision.of(row)));
     return unfinished.isEmpty() || !catalog.cluster().follows(Level.V0_6, purge.instant())
         ? own
-        : new MendingOthers(own, new KeysInDecisions(catalog.erasures(), purge.through()));
+        : new MendingOthers(
+            own,
+            new KeysInDecisions(catalog.erasures(), ErasureOrder.of(catalog), purge.through()));
   }
 
   /** Any entity's decision may name an erased key. */

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names a decision, and says where the log keeps it, so that no index is needed. Its text has check
@@ -25,6 +26,12 @@ public record DecisionId(long entityHash, long time, long serial)
   private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
   private static final int TIME_BITS = 52;
   private static final int ATTEMPT_BITS = 16;
+
+  /** The upper ones of an attempt's bits say what type its subject has. */
+  private static final int RANDOM_BITS = 10;
+
+  private static final int SUBJECT_TAGS = 1 << (ATTEMPT_BITS - RANDOM_BITS);
+  private static final int NO_SUBJECT = 0;
   private static final long TIME_MASK = (1L << TIME_BITS) - 1;
 
   /** In a serial, above the digits that are shown: whether the text has check digits. */
@@ -41,15 +48,39 @@ public record DecisionId(long entityHash, long time, long serial)
   }
 
   public static DecisionId next(EntityKey entity, long time) {
-    return ofAttempt(entity, time, ThreadLocalRandom.current().nextInt());
+    return ofAttempt(entity, null, time, ThreadLocalRandom.current().nextInt());
   }
 
-  /** The serial begins with {@code call}, which all attempts at one request share. */
-  public static DecisionId ofAttempt(EntityKey entity, long time, int call) {
+  /**
+   * The serial begins with {@code call}, which all attempts at one request share.
+   *
+   * @param subject the entity's type, if it is known
+   */
+  public static DecisionId ofAttempt(
+      EntityKey entity, @Nullable String subject, long time, int call) {
     long serial =
         (Integer.toUnsignedLong(call) << ATTEMPT_BITS)
-            | ThreadLocalRandom.current().nextLong(1L << ATTEMPT_BITS);
+            | ((long) (subject == null ? NO_SUBJECT : tagOf(subject)) << RANDOM_BITS)
+            | ThreadLocalRandom.current().nextLong(1L << RANDOM_BITS);
     return new DecisionId(entity.hash(), time, time >>> TIME_BITS == 0 ? serial | CHECKED : serial);
+  }
+
+  private static int tagOf(String subject) {
+    return 1 + Math.floorMod(subject.hashCode(), SUBJECT_TAGS - 1);
+  }
+
+  /** Like {@link #mayBeAbout}, it means nothing in an id from before release 0.7.0. */
+  boolean namesSubject() {
+    return subjectTag() != NO_SUBJECT;
+  }
+
+  /** False if its subject surely has another type. */
+  boolean mayBeAbout(String subject) {
+    return !namesSubject() || subjectTag() == tagOf(subject);
+  }
+
+  private int subjectTag() {
+    return (int) (serial >>> RANDOM_BITS) & (SUBJECT_TAGS - 1);
   }
 
   static DecisionId of(RowVersion row) {

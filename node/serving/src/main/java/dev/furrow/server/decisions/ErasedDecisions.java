@@ -5,11 +5,14 @@ import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import dev.furrow.server.http.Disclosures.Grant;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ErasedDecisions {
   private final Catalog catalog;
   private final Subjects subjects;
+  private final ErasureOrder order;
   private final long through;
   private final boolean isByType;
 
@@ -37,6 +41,35 @@ public final class ErasedDecisions {
     this.through = through;
     this.catalog = catalog;
     subjects = new Subjects(catalog);
+    order = ErasureOrder.of(catalog);
+  }
+
+  /** Why the log may lack a decision, as far as erasures go. */
+  public enum Absence {
+    NOT_ERASED,
+    ERASED,
+    /** A key like its subject's was erased, but the id does not tell whether it had that type. */
+    MAYBE_ERASED
+  }
+
+  /** Once a purge has taken the record, only the id tells whose it was. */
+  public Absence absenceOf(DecisionId id) {
+    Set<String> erased =
+        catalog
+            .erasures()
+            .ofHash(id.entityHash())
+            .filter(one -> id.time() >= 0 && order.precedes(id.time(), one.since()))
+            .map(Erasure::entityType)
+            .collect(Collectors.toSet());
+    Set<String> possible = erased.isEmpty() ? Set.of() : subjects.possibleFor(id);
+    long matches =
+        possible.stream()
+            .filter(type -> type.equals(Grant.ANY_TYPE) || erased.contains(type))
+            .count();
+    if (matches == 0) {
+      return Absence.NOT_ERASED;
+    }
+    return matches == possible.size() ? Absence.ERASED : Absence.MAYBE_ERASED;
   }
 
   public boolean test(Decision decision) {
@@ -96,7 +129,7 @@ public final class ErasedDecisions {
     return catalog
         .erasures()
         .ofHash(key.hash())
-        .filter(one -> one.since() >= time && one.since() <= through)
+        .filter(one -> order.precedes(time, one.since()) && one.since() <= through)
         .filter(
             one ->
                 one.entityType().equals(Catalog.UNNAMED_TYPE)
@@ -117,6 +150,6 @@ public final class ErasedDecisions {
   }
 
   private boolean isErased(List<String> keyTypes, EntityKey key, long time) {
-    return catalog.erasures().of(keyTypes).erasedSince(key, through) >= time;
+    return order.precedes(time, catalog.erasures().of(keyTypes).erasedSince(key, through));
   }
 }

@@ -45,12 +45,12 @@ final class Intake {
 
   /** If it throws, the entry is in neither the spool nor a bundle. */
   @SuppressWarnings("ByteBufferBackingArray") // A writer allocates its own.
-  synchronized CompletableFuture<Void> add(Logged entry, int shard) {
+  synchronized CompletableFuture<Void> add(Logged entry, int shard, boolean spools) {
     entry.writeTo(row);
     int start = rows.size();
     try {
       SingleRows.write(row, areTexts, rows.varint(shard));
-      if (pen != null) {
+      if (spools && pen != null) {
         pen.write(rows.reserve(0).array(), start, rows.size() - start);
       }
     } catch (RuntimeException refusal) {

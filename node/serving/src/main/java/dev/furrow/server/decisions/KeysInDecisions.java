@@ -23,7 +23,7 @@ import tools.jackson.databind.node.StringNode;
  *
  * @param through the last erasure that counts
  */
-public record KeysInDecisions(ErasedKeys keys, long through) {
+public record KeysInDecisions(ErasedKeys keys, ErasureOrder order, long through) {
   /** The fields that can have some. */
   public static final List<Integer> FIELDS =
       List.of(
@@ -33,7 +33,8 @@ public record KeysInDecisions(ErasedKeys keys, long through) {
 
   public static KeysInDecisions of(Catalog catalog) {
     boolean applies = catalog.cluster().level().isAtLeast(Level.V0_6);
-    return new KeysInDecisions(applies ? catalog.erasures() : ErasedKeys.NONE, Times.NEVER);
+    return new KeysInDecisions(
+        applies ? catalog.erasures() : ErasedKeys.NONE, ErasureOrder.of(catalog), Times.NEVER);
   }
 
   public RowVersion hiddenIn(RowVersion row) {
@@ -99,7 +100,7 @@ public record KeysInDecisions(ErasedKeys keys, long through) {
 
   private boolean isErased(String type, JsonNode value, long time) {
     return keyIn(value) instanceof EntityKey key
-        && keys.of(List.of(type)).erasedSince(key, through) >= time;
+        && order.precedes(time, keys.of(List.of(type)).erasedSince(key, through));
   }
 
   /** Null if the value can't be a key. */

@@ -1,9 +1,11 @@
 package dev.furrow.server.decisions;
 
+import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.StreamBeat;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Row;
@@ -32,11 +34,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gathers entries by shard, and writes them in batches, like any rows, until they are stored. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write is retried.
 public final class ShardedLog<T extends Logged> {
   public static final Duration INTERVAL = StreamBeat.PERIOD;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ShardedLog.class);
 
   /** For sorting and encoding a beat's entries, and their way to the copies. */
   private static final long LEAD_NANOS = 2 * StreamBeat.DELIVERY_NANOS;
@@ -55,6 +61,7 @@ public final class ShardedLog<T extends Logged> {
   private final ShardBudget unstored;
   private final Leftovers leftovers;
   private final @Nullable Spool spool;
+  private final @Nullable LateEntries late;
   private final String name;
   private final TableSchema table;
   private final BiPredicate<ErasedDecisions, RowVersion> isErased;
@@ -93,6 +100,7 @@ public final class ShardedLog<T extends Logged> {
     unstored =
         new ShardBudget(Runtime.getRuntime().maxMemory() / 32, () -> timeline.shardMap().count());
     spool = spoolFolder == null ? null : new Spool(spoolFolder, table, new Spooled());
+    late = spoolFolder == null ? null : new LateEntries(spoolFolder, table, writer);
     Arrays.setAll(
         intakes, _ -> new Intake(table, unstored, spool == null ? null : spool.new Pen()));
     leftovers = new Leftovers(leftoversFile);
@@ -128,7 +136,13 @@ public final class ShardedLog<T extends Logged> {
               + ", or closing; try another node");
     }
     Intake intake = intakes[(int) (Thread.currentThread().threadId() % INTAKES)];
-    return intake.add(entry, shard);
+    return intake.add(entry, shard, spools());
+  }
+
+  /** Release 0.5.0 does not know the spool, so its purges would leave keys there. */
+  private boolean spools() {
+    Catalog catalog = timeline.catalog();
+    return catalog.created() && catalog.cluster().level().isAtLeast(Level.V0_6);
   }
 
   /** Sends what has gathered for an entry's shard without waiting for the interval. */
@@ -165,7 +179,8 @@ public final class ShardedLog<T extends Logged> {
               }
             },
             writer)
-        .thenCompose(_ -> spool == null ? CompletableFuture.completedFuture(null) : spool.drain());
+        .thenCompose(_ -> spool == null ? CompletableFuture.completedFuture(null) : spool.drain())
+        .thenCompose(_ -> late == null ? CompletableFuture.completedFuture(null) : late.drain());
   }
 
   private final class Spooled implements Spool.Backlog {
@@ -177,18 +192,14 @@ public final class ShardedLog<T extends Logged> {
     }
 
     @Override
-    public CompletableFuture<Map<Integer, CompletableFuture<Void>>> waiting() {
+    public CompletableFuture<Void> secured() {
       return CompletableFuture.supplyAsync(
-          () -> {
-            collect();
-            Map<Integer, CompletableFuture<Void>> byShard = new HashMap<>();
-            outboxes.forEach((shard, outbox) -> byShard.put(shard, outbox.gathered()));
-            for (Batch batch : underWay.values()) {
-              byShard.merge(batch.shard(), batch.stored(), CompletableFuture::allOf);
-            }
-            return byShard;
-          },
-          writer);
+              () -> {
+                collect();
+                return Objects.requireNonNull(late).secured();
+              },
+              writer)
+          .thenCompose(secured -> secured);
     }
   }
 
@@ -260,6 +271,9 @@ public final class ShardedLog<T extends Logged> {
         () -> {
           flushOnTheBeat();
           flush();
+          if (late != null) {
+            late.endBeat();
+          }
         },
         pause,
         TimeUnit.NANOSECONDS);
@@ -283,6 +297,9 @@ public final class ShardedLog<T extends Logged> {
     }
     bundle.stored().forEach((shard, stored) -> outbox(shard).endBundle(stored));
     unstored.addUnsorted(-bundle.rows().length);
+    if (late != null && spools()) {
+      late.add(bundle);
+    }
   }
 
   private Outbox outbox(int shard) {
@@ -300,6 +317,9 @@ public final class ShardedLog<T extends Logged> {
     boolean isAllSafe = CompletableFuture.supplyAsync(this::keepLeftovers, writer).join();
     if (spool != null) {
       spool.close(isAllSafe);
+    }
+    if (late != null) {
+      CompletableFuture.runAsync(() -> late.close(isAllSafe), writer).join();
     }
     return isAllSafe;
   }
@@ -322,6 +342,7 @@ public final class ShardedLog<T extends Logged> {
     private CompletableFuture<Void> stored = new CompletableFuture<>();
     private long countedBytes;
     private int lastSize;
+    private boolean hasWarned;
 
     Outbox(int shard) {
       this.shard = shard;
@@ -343,11 +364,6 @@ public final class ShardedLog<T extends Logged> {
       if (bytes > BATCH_BYTES) {
         seal();
       }
-    }
-
-    /** Completes once the rows that are in no batch yet are stored. */
-    CompletableFuture<Void> gathered() {
-      return rows == null ? CompletableFuture.completedFuture(null) : stored;
     }
 
     /** While the shard refuses, rows gather into large batches and only one is tried. */
@@ -390,7 +406,8 @@ public final class ShardedLog<T extends Logged> {
     private void send(Batch batch) {
       store(batch)
           .exceptionallyAsync(
-              _ -> {
+              failure -> {
+                noteRefusal(failure);
                 if (refused.isEmpty()) {
                   retrySoon();
                 }
@@ -398,6 +415,16 @@ public final class ShardedLog<T extends Logged> {
                 return null;
               },
               writer);
+    }
+
+    /** A shard that is away or busy is reported elsewhere. Any other cause is named here, once. */
+    private void noteRefusal(Throwable failure) {
+      ErrorCode code = FurrowException.of(failure).code();
+      if (!code.retryable() && code != ErrorCode.OUTCOME_UNKNOWN && !hasWarned) {
+        hasWarned = true;
+        LOG.error(
+            "Shard {} can't store its {}s, which wait and are sent again", shard, name, failure);
+      }
     }
 
     private void retrySoon() {
@@ -409,11 +436,13 @@ public final class ShardedLog<T extends Logged> {
           .whenCompleteAsync(
               (_, failure) -> {
                 if (failure != null) {
+                  noteRefusal(failure);
                   retrySoon();
                   return;
                 }
                 refused.stream().skip(1).forEach(this::send);
                 refused.clear();
+                hasWarned = false;
                 seal();
               },
               writer);

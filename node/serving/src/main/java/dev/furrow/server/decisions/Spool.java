@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has a copy of each entry of a log in a mapped file, from before its answer leaves until it is
- * stored. Nothing is synced: the kernel keeps those pages if the process dies, but not if the
- * machine does.
+ * stored or among the {@link LateEntries}. No sheet is synced: the kernel keeps its pages if the
+ * process dies, but not if the machine does.
  *
  * <p>A thread writes with its own {@link Pen}, on pages of the open {@link Sheet} that are its
  * alone. One thread makes the sheets and another empties them, so that they go round while a
@@ -57,8 +57,7 @@ final class Spool {
    */
   private static final Duration RENEWAL = Duration.ofSeconds(10);
 
-  /** How long a sealed sheet waits for a shard, before that one's entries move out of it. */
-  private static final Duration PATIENCE = Duration.ofMillis(500);
+  private static final Duration RETRY = Duration.ofMillis(500);
 
   /** The log that the entries are on their way through. */
   interface Backlog {
@@ -66,10 +65,10 @@ final class Spool {
     CompletableFuture<Void> resend(int shard, ShardWrite write);
 
     /**
-     * By shard, when all its entries so far will be stored. Every pen that was writing when this
-     * was called has then finished.
+     * Completes once every entry so far would outlast a power cut. Every pen that was writing when
+     * this was called has then finished.
      */
-    CompletableFuture<Map<Integer, CompletableFuture<Void>>> waiting();
+    CompletableFuture<Void> secured();
   }
 
   private interface FileWork {
@@ -109,6 +108,7 @@ final class Spool {
         if (entries.isEmpty()) {
           file.delete();
         } else {
+          attempt(file::sync);
           deleteAfter(file, resend(entries));
         }
       }
@@ -143,7 +143,7 @@ final class Spool {
     return all(stored);
   }
 
-  /** For one thread at a time, under a lock that {@link Backlog#waiting} takes. */
+  /** For one thread at a time, under a lock that {@link Backlog#secured} takes. */
   final class Pen {
     private Bytes.Writer record = new Bytes.Writer();
     private @Nullable Sheet sheet;
@@ -204,43 +204,17 @@ final class Spool {
   }
 
   private void recycle(Sheet sheet) {
-    backlog
-        .waiting()
-        .thenAccept(
-            waiting ->
-                all(waiting.values())
-                    .completeOnTimeout(null, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                    .thenRunAsync(() -> persist(() -> empty(sheet, waiting)), keeper));
+    backlog.secured().thenRunAsync(() -> persist(() -> empty(sheet)), keeper);
     maker.execute(() -> attempt(this::topUp));
   }
 
-  /** A shard that is down would otherwise hold every sheet that has one of its entries. */
-  private void empty(Sheet sheet, Map<Integer, CompletableFuture<Void>> waiting)
-      throws IOException {
-    Map<Integer, CompletableFuture<Void>> late = new HashMap<>(waiting);
-    late.values().removeIf(CompletableFuture::isDone);
-    List<SpoolFile.Entry> left =
-        late.isEmpty()
-            ? List.of()
-            : sheet.file.read().stream().filter(entry -> late.containsKey(entry.shard())).toList();
-    CompletableFuture<Void> moved = CompletableFuture.completedFuture(null);
-    if (!left.isEmpty()) {
-      SpoolFile overflow = SpoolFile.newIn(folder);
-      try {
-        overflow.write(left);
-      } catch (IOException e) {
-        overflow.delete();
-        throw e;
-      }
-      moved = deleteAfter(overflow, all(waiting.values()));
-    }
+  private void empty(Sheet sheet) throws IOException {
     Sheet spare = sheet.wiped();
-    CompletableFuture<Void> gone = Objects.requireNonNull(sealed.remove(sheet.file));
-    moved.thenRun(() -> gone.complete(null));
+    Objects.requireNonNull(sealed.remove(sheet.file)).complete(null);
     spares.add(spare);
   }
 
-  private CompletableFuture<Void> deleteAfter(SpoolFile file, CompletableFuture<Void> stored) {
+  private void deleteAfter(SpoolFile file, CompletableFuture<Void> stored) {
     CompletableFuture<Void> gone = new CompletableFuture<>();
     sealed.put(file, gone);
     FileWork delete =
@@ -250,7 +224,6 @@ final class Spool {
           gone.complete(null);
         };
     stored.thenRunAsync(() -> persist(delete), keeper);
-    return gone;
   }
 
   private void topUp() throws IOException {
@@ -289,7 +262,7 @@ final class Spool {
 
   private void persist(FileWork work) {
     if (!attempt(work)) {
-      keeper.schedule(() -> persist(work), PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+      keeper.schedule(() -> persist(work), RETRY.toMillis(), TimeUnit.MILLISECONDS);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.furrow.core.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -76,14 +77,35 @@ record SpoolFile(Path path) {
     return entries;
   }
 
-  void write(List<Entry> entries) throws IOException {
+  /** Adds them and syncs them, and returns the file's size. */
+  long append(List<Entry> entries) throws IOException {
     Bytes.Writer all = new Bytes.Writer();
     Bytes.Writer record = new Bytes.Writer();
     for (Entry entry : entries) {
       begin(record).varint(entry.shard).raw(entry.row, 0, entry.row.length);
       all.raw(finish(record, salt()), 0, record.size());
     }
-    Files.write(path, all.toArray(), StandardOpenOption.CREATE_NEW);
+    boolean isNew = Files.notExists(path);
+    Files.write(path, all.toArray(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    if (isNew) {
+      sync();
+    } else {
+      force(path);
+    }
+    return Files.size(path);
+  }
+
+  /** Makes its name last too, and its folder's. */
+  void sync() throws IOException {
+    force(path);
+    force(path.resolveSibling("."));
+    force(path.resolveSibling(".."));
+  }
+
+  private static void force(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.force(true);
+    }
   }
 
   void delete() throws IOException {

@@ -3,10 +3,13 @@ package dev.furrow.server.decisions;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.core.Level;
 import dev.furrow.server.http.Disclosures.Grant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,23 @@ public final class Subjects {
   /** The same, for a disclosure. */
   public String keyTypeOf(Decision decision) {
     return of(decision).orElse(Grant.ANY_TYPE);
+  }
+
+  /**
+   * Every type that the subject of an id's decision may have, which may be {@link Grant#ANY_TYPE}.
+   */
+  Set<String> possibleFor(DecisionId id) {
+    boolean isTagged = catalog.cluster().follows(Level.V0_7, id.time());
+    Set<String> types = new HashSet<>();
+    for (Model model : catalog.models()) {
+      for (ModelVersion version : model.versions()) {
+        types.add(typeOf(model, version.version()).orElse(Grant.ANY_TYPE));
+      }
+    }
+    types.removeIf(
+        type ->
+            isTagged && (type.equals(Grant.ANY_TYPE) ? id.namesSubject() : !id.mayBeAbout(type)));
+    return types;
   }
 
   /** A version that reads only inputs has the callers of the model's newest other one. */

@@ -196,7 +196,15 @@ public record Assessment(
             ? Decision.Outcome.REPLAYED
             : degraded ? Decision.Outcome.DEGRADED : Decision.Outcome.ANSWERED;
     Decision decision =
-        question.answered(asOf, outcome, version, score, reasons, lag / Times.MILLISECOND, !known);
+        question.answered(
+            asOf,
+            outcome,
+            version,
+            model.plan().subject(),
+            score,
+            reasons,
+            lag / Times.MILLISECOND,
+            !known);
     return new Answer(
         decision, ScoreWriter.write(question, decision, degraded, model, values), grant);
   }

@@ -112,11 +112,12 @@ public record Question(
       long asOf,
       Decision.Outcome outcome,
       ModelVersion version,
+      @Nullable String subject,
       @Nullable Double score,
       @Nullable List<ReasonCode> reasons,
       long lagMs,
       boolean unknownEntity) {
-    return decision(asOf, outcome, version, score, reasons, lagMs, unknownEntity, null);
+    return decision(asOf, outcome, version, subject, score, reasons, lagMs, unknownEntity, null);
   }
 
   Decision refused(long time, FurrowException refusal) {
@@ -124,6 +125,7 @@ public record Question(
     return decision(
         time,
         Decision.Outcome.REFUSED,
+        null,
         null,
         null,
         request.reasons() > 0 ? List.of() : null,
@@ -141,13 +143,14 @@ public record Question(
       long time,
       Decision.Outcome outcome,
       @Nullable ModelVersion version,
+      @Nullable String subject,
       @Nullable Double score,
       @Nullable List<ReasonCode> reasons,
       long lagMs,
       boolean unknownEntity,
       @Nullable FurrowException refusal) {
     return new Decision(
-        DecisionId.ofAttempt(request.entity(), time, call),
+        DecisionId.ofAttempt(request.entity(), subject, time, call),
         request.entity(),
         request.entities(),
         time,

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +42,9 @@ class IntakeBenchmark {
     }
 
     @Override
-    public CompletableFuture<Map<Integer, CompletableFuture<Void>>> waiting() {
+    public CompletableFuture<Void> secured() {
       intakes.forEach(Intake::takeAll);
-      return CompletableFuture.completedFuture(Map.of());
+      return CompletableFuture.completedFuture(null);
     }
   }
 
@@ -86,7 +85,7 @@ class IntakeBenchmark {
       EntityKey entity = EntityKey.of(first + i);
       var decision = decisionAbout(entity, i);
       long began = System.nanoTime();
-      var _ = intake.add(decision, MAP.shardOf(entity));
+      var _ = intake.add(decision, MAP.shardOf(entity), /* spools= */ true);
       nanos[first + i] = System.nanoTime() - began;
       if (i % 320 == 0) {
         var _ = intake.takeAll();

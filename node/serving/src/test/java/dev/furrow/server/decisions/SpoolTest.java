@@ -21,7 +21,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,9 +42,9 @@ class SpoolTest {
 
   @TempDir private Path folder;
 
-  /** Shard 0 stores at once, and shard 1 when the test says so. */
+  /** Its entries are safe when the test says so. */
   private static final class Log implements Spool.Backlog {
-    final CompletableFuture<Void> secondShard = new CompletableFuture<>();
+    final CompletableFuture<Void> safe = new CompletableFuture<>();
     final List<String> resent = new ArrayList<>();
 
     @Override
@@ -57,13 +56,12 @@ class SpoolTest {
         assertThat(rows.boxed(1, row)).isEqualTo(shard == 0 ? null : (Object) 7L);
         resent.add((String) rows.boxed(0, row));
       }
-      return secondShard;
+      return safe;
     }
 
     @Override
-    public synchronized CompletableFuture<Map<Integer, CompletableFuture<Void>>> waiting() {
-      return CompletableFuture.completedFuture(
-          Map.of(0, CompletableFuture.completedFuture(null), 1, secondShard));
+    public CompletableFuture<Void> secured() {
+      return safe;
     }
   }
 
@@ -107,19 +105,16 @@ class SpoolTest {
   }
 
   @Test
-  void aShardThatIsDownKeepsOnlyItsOwnEntriesOnDisk() throws IOException {
-    Log log = new Log();
-    Spool spool = start(log);
+  void aSheetKeepsItsEntriesUntilTheyAreSafe() {
+    Spool spool = start(new Log());
     Spool.Pen pen = spool.new Pen();
-    write(pen, 0, "stored-q7x");
     write(pen, 1, "waiting-q7x");
 
     CompletableFuture<Void> drained = spool.drain();
 
-    await().until(() -> !contents().contains("stored-q7x"));
-    assertThat(drained).isNotDone();
     write(pen, 1, "later-q7x");
     assertThat(leftBy(spool)).containsExactlyInAnyOrder("waiting-q7x", "later-q7x");
+    assertThat(drained).isNotDone();
   }
 
   @Test
@@ -133,7 +128,7 @@ class SpoolTest {
     assertThat(contents()).contains("former-q7x", "own-q7x");
 
     CompletableFuture<Void> drained = spool.drain();
-    log.secondShard.complete(null);
+    log.safe.complete(null);
 
     drained.get(1, TimeUnit.MINUTES);
     assertThat(contents().contains("q7x")).isFalse();
@@ -180,7 +175,8 @@ class SpoolTest {
     Intake intake = new Intake(Decision.TABLE, new ShardBudget(1, () -> 1), spool.new Pen());
     Decision decision = IntakeBenchmark.decisionAbout(EntityKey.of(1), 0);
 
-    assertThatThrownBy(() -> intake.add(decision, 0)).hasMessageContaining("try another node");
+    assertThatThrownBy(() -> intake.add(decision, 0, /* spools= */ true))
+        .hasMessageContaining("try another node");
 
     assertThat(intake.takeAll()).isEmpty();
     spool.close(/* isAllSafe= */ true);

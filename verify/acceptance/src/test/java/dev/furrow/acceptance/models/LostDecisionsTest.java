@@ -37,8 +37,11 @@ class LostDecisionsTest {
           views:
             - {name: limits, version: 1, team: cards, entity: borrower, time: at, feed: stream, watermark: caught_up,
                complete_from: 2020-01-01T00:00:00Z, features: {amount: long}}
+            - {name: tills, version: 1, team: cards, entity: shop, time: at, feed: stream, watermark: caught_up,
+               complete_from: 2020-01-01T00:00:00Z, features: {amount: long}}
           """);
       owner.promote("doomed", "features: ['limits@v1:amount']\nmodel: {kind: external}");
+      owner.promote("trade", "features: ['tills@v1:amount']\nmodel: {kind: external}");
       CLUSTER.nodes().stop();
       CLUSTER.nodes().startMissing();
 
@@ -58,7 +61,37 @@ class LostDecisionsTest {
       assertThat(CLUSTER.cli().refusal("explain", lost)).contains("may be lost");
       assertThat(CLUSTER.cli().refusal("explain", "0".repeat(44))).doesNotContain("lost");
       patiently().untilAsserted(() -> assertThat(uncleanStops(client)).isEqualTo(crashes));
+
+      erase(client, "shop");
+      assertThat(CLUSTER.cli().refusal("explain", lost))
+          .contains("may be lost")
+          .doesNotContain("erased");
+      assertAnErasureTakesOnlyEarlierDecisions(client, lost);
     }
+  }
+
+  private static void assertAnErasureTakesOnlyEarlierDecisions(
+      FurrowClient client, String earlier) {
+    String erasedAt = erase(client, "borrower");
+    String atItsInstant =
+        client
+            .post(
+                "/v1/models/doomed/score", Map.of("entity", 1, "as_of", erasedAt, "durable", true))
+            .get("decision_id")
+            .asString();
+
+    assertThat(CLUSTER.cli().refusal("explain", earlier))
+        .contains("was erased with its entity")
+        .doesNotContain("lost");
+    assertThat(client.get("/v1/decisions/" + atItsInstant).at("/decision/as_of").asString())
+        .isEqualTo(erasedAt);
+  }
+
+  private static String erase(FurrowClient client, String type) {
+    return client
+        .post("/v1/erasures", Map.of("entity_type", type, "entity", 1, "reason", "asked"))
+        .get("accepted_at")
+        .asString();
   }
 
   private static List<String> logged(FurrowClient client) {
