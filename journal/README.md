@@ -664,3 +664,13 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1653](bugs/1653-power-cut-takes-waiting-decisions.md) | A power cut took decisions that had waited for their shard |
 | [1654](bugs/1654-lost-decision-passes-for-erased.md) | A lost decision passed for an erased one |
 | [1655](bugs/1655-decision-at-an-erasures-instant.md) | A decision at an erasure's own instant was dropped |
+| [1800](bugs/1800-summary-lacks-a-field.md) | A later view's `latest_per` or `newest` was scored on nulls |
+| [1801](bugs/1801-whole-months-miss-rejects.md) | Whole months were not marked for a reject in their first month |
+| [1802](bugs/1802-month-ago-by-utc.md) | Under `ago: 1mo`, a derived feature over a stored view had UTC's time |
+| [1803](bugs/1803-live-fold-keeps-purged-rows.md) | A live fold went on counting rows that a retention had purged |
+| [1804](bugs/1804-purge-takes-replays-beside-months.md) | A purge took the replays of a model that has whole months |
+| [1805](bugs/1805-unknown-entity-changes-with-upkeep.md) | One snapshot gave two values of `_unknown_entity` |
+| [1806](bugs/1806-whole-months-hold-retention.md) | Whole months held a retention back by up to a month |
+| [1807](bugs/1807-earlier-time-hides-lag.md) | An earlier event time hid a stream's lag |
+| [1808](bugs/1808-ago-silences-a-warning.md) | One model with `ago` silenced a revert's warning for all |
+| [1809](bugs/1809-hole-ahead-of-a-window.md) | A promotion ignored a hole that its window had yet to reach |

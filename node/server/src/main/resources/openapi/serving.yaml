@@ -95,7 +95,7 @@ paths:
                 properties:
                   event_time: {$ref: '#/components/schemas/Time'}
                   as_of: {$ref: '#/components/schemas/Time'}
-                  lag_ms: {type: integer, description: How far the slowest feed is behind event_time. Absent if as_of was given.}
+                  lag_ms: {type: integer, description: How far the slowest stream is behind the present or a batch table behind event_time. Absent if as_of was given.}
                   degraded: {type: boolean, description: That lag is over 5 s.}
                   values:
                     type: array

@@ -37,7 +37,10 @@ public enum Level {
    * withdrawn rows. Logs have compact rows, and a node keeps its newest catalog in parts.
    */
   V0_6(6),
-  /** Release 0.7.0. */
+  /**
+   * Release 0.7.0. Gaps and rejects go by where a window ends. A derived time under {@code ago}
+   * goes by a stored view's zone. A set of an earlier event time keeps its streams' lag.
+   */
   V0_7(7);
 
   /**

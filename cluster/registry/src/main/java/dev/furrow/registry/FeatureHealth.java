@@ -49,7 +49,7 @@ final class FeatureHealth {
     Stream.ofNullable(catalog.restores().problemAt(time)).forEach(objections::add);
     for (Feature feature : catalog.pinned(spec.refs())) {
       Stream.of(
-              unavailable(feature),
+              unavailableOrBoundToBe(feature),
               lackingHistory(feature),
               unfed(feature),
               stopped(feature.view()))
@@ -119,10 +119,59 @@ final class FeatureHealth {
                 feature.asPinned(), catalog.table(feature.view().tableId()).name(), gaps.getLast());
   }
 
+  private @Nullable String unavailableOrBoundToBe(Feature feature) {
+    return unavailable(feature) instanceof String now ? now : holeAhead(feature);
+  }
+
+  /**
+   * Why a read will be {@code not_available} once its window has moved on. One that has an {@code
+   * ago}, or whole months, ends before the present.
+   */
+  @Nullable String holeAhead(Feature feature) {
+    if (feature.view().tableId() == View.NO_TABLE) {
+      return null;
+    }
+    String lead = feature.asPinned() + " will not be complete once it reaches ";
+    for (GapStanding gap : gapsAhead(feature).reversed()) {
+      if (gap.status() == GapStanding.Status.OPEN) {
+        return lead + "this: " + gap.describe();
+      }
+    }
+    List<TimeRange> holes = coverage(feature).gaps(ahead(feature).covered());
+    return holes.isEmpty()
+        ? null
+        : "%sa gap in the history of %s, from %s (import that range)"
+            .formatted(lead, catalog.table(feature.view().tableId()).name(), holes.getLast());
+  }
+
+  /** The times up to now that only later reads will need. */
+  private Needed ahead(Feature feature) {
+    Extent extent = catalog.history(feature.view().tableId()).at(time);
+    long last = feature.needsFrom(extent, time).last();
+    return new Needed(Math.min(feature.needs(extent, time, time).last(), last) + 1, last, last);
+  }
+
+  private List<GapStanding> gapsAhead(Feature feature) {
+    if (feature.view().tableId() == View.NO_TABLE) {
+      return List.of();
+    }
+    Needed ahead = ahead(feature);
+    return catalog.history(feature.view().tableId()).standings(time).stream()
+        .filter(gap -> ahead.first() <= ahead.last() && gap.touches(ahead.first(), ahead.last()))
+        .map(gap -> gap.asMetBy(ahead))
+        .toList();
+  }
+
   /** Why answers would be degraded. Accepted gaps are their teams' choice of that over refusals. */
   List<String> degradations(List<FeatureRef> refs) {
     return catalog.pinned(refs).stream()
-        .flatMap(feature -> degradations(feature).stream())
+        .flatMap(
+            feature ->
+                Stream.concat(
+                    degradations(feature).stream(),
+                    gapsAhead(feature).stream()
+                        .filter(gap -> gap.status() == GapStanding.Status.ACCEPTED)
+                        .map(GapStanding::describe)))
         .distinct()
         .map(reason -> "its answers will be degraded: " + reason)
         .toList();
@@ -154,8 +203,7 @@ final class FeatureHealth {
   /** The event times that an aggregate needs history for. */
   private TimeRange window(Feature feature) {
     Extent extent = catalog.history(feature.view().tableId()).at(time);
-    Needed needed = feature.needs(extent, time, time);
-    return new TimeRange(needed.first(), needed.last() + 1);
+    return feature.needs(extent, time, time).covered();
   }
 
   private @Nullable String unfed(Feature feature) {

@@ -45,7 +45,10 @@ final class HolderGuard {
         "nothing was changed, since windows would move back past a retention (load the right rows up to the present instead)",
         guard.newly((catalog, feature) -> RetentionRules.gone(catalog, feature, time)));
     List<String> stopped =
-        guard.newly((catalog, feature) -> new FeatureHealth(catalog, time).unavailable(feature));
+        guard.newly(
+            List.of(
+                (catalog, feature) -> new FeatureHealth(catalog, time).unavailable(feature),
+                (catalog, feature) -> new FeatureHealth(catalog, time).holeAhead(feature)));
     // Wrong rows must be revertible at once, even if scores are refused until the next load.
     if (!(result instanceof Result.Applied applied)) {
       return deliberation.since(Level.V0_5) ? warning(result, stopped) : result;
@@ -88,9 +91,21 @@ final class HolderGuard {
     return ids;
   }
 
-  /** For each table, the first problem that the command would bring. */
   private List<String> newly(BiFunction<Catalog, Feature, @Nullable String> problemOf) {
+    return newly(List.of(problemOf));
+  }
+
+  /**
+   * For each table, the first problem that the command would bring, of the first kind that it has.
+   */
+  private List<String> newly(List<BiFunction<Catalog, Feature, @Nullable String>> kinds) {
     Map<Integer, String> problems = new LinkedHashMap<>();
+    kinds.forEach(problemOf -> addNew(problemOf, problems));
+    return List.copyOf(problems.values());
+  }
+
+  private void addNew(
+      BiFunction<Catalog, Feature, @Nullable String> problemOf, Map<Integer, String> problems) {
     for (Pin pin : pins) {
       int tableId = pin.feature().view().tableId();
       if (!problems.containsKey(tableId)
@@ -101,6 +116,5 @@ final class HolderGuard {
             "%s is serving or a rollback target, and then %s".formatted(pin.version(), problem));
       }
     }
-    return List.copyOf(problems.values());
   }
 }

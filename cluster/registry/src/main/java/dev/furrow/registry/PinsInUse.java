@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * The features of the versions that serve, or that a rollback may name. Years of versions share
- * most of theirs, so each is visited once, for the version that reads it furthest back.
+ * most of theirs, so each is visited once for every {@code ago} at which it is read.
  */
 final class PinsInUse {
   /**
@@ -47,10 +47,8 @@ final class PinsInUse {
       if (ref.via() instanceof FeatureRef link) {
         waiting.add(link);
       }
-      Feature own = catalog.feature(ref);
-      if (!(pins.get(own.ref()) instanceof Pin known)
-          || known.feature().ago().longest() < ref.ago().longest()) {
-        pins.put(own.ref(), new Pin(version, own.withAgo(ref.ago())));
+      Feature own = catalog.feature(ref).withAgo(ref.ago());
+      if (pins.putIfAbsent(own.asPinned(), new Pin(version, own)) == null) {
         own.state().uses().forEach(used -> waiting.add(used.within(ref)));
       }
     }

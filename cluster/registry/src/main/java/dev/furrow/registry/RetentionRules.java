@@ -11,7 +11,6 @@ import dev.furrow.catalog.tables.Retention;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.Window;
-import dev.furrow.core.Ago;
 import dev.furrow.core.Durations;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.FurrowException;
@@ -156,15 +155,14 @@ final class RetentionRules {
     long horizon = wanted;
     for (Pin pin : pins.getOrDefault(tableId, List.of())) {
       Feature feature = pin.feature();
-      long readAt = feature.end(feature.readAt(time), endIfReverted);
-      horizon = Math.min(horizon, firstNeeded(feature.withAgo(Ago.NONE), extent, readAt));
+      Needed needed = extent.needsIfLoadedTo(feature, feature.readAt(time), time, endIfReverted);
+      horizon = Math.min(horizon, firstKept(feature, extent, needed));
     }
     return Math.max(horizon, catalog.horizon(tableId));
   }
 
   /** A stored view keeps the row that stood at its horizon. */
-  private static long firstNeeded(Feature feature, Extent extent, long time) {
-    Needed needed = feature.needs(extent, time, time);
+  private static long firstKept(Feature feature, Extent extent, Needed needed) {
     return feature.aggregate() == null
         ? needed.end()
         : Math.max(extent.table().origin(), needed.first());
@@ -191,7 +189,7 @@ final class RetentionRules {
   static @Nullable String gone(Catalog catalog, Feature feature, long time) {
     Extent extent = catalog.history(feature.view().tableId()).at(time);
     long horizon = catalog.horizon(extent.table().id());
-    return firstNeeded(feature, extent, time) < horizon
+    return firstKept(feature, extent, feature.needs(extent, time, time)) < horizon
         ? "%s needs rows of %s from before %s, which its retention has ended"
             .formatted(feature.asPinned(), extent.table().name(), Times.format(horizon))
         : null;

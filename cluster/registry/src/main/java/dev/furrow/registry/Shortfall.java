@@ -72,7 +72,8 @@ public record Shortfall(Status status, String reason, @Micros long wholeFrom) {
     }
     Table source = catalog.table(feature.view().tableId());
     return source.isPlainAt(time)
-            || feature.reach(time) > upgradedAt + Times.of(source.greatestMaxFuture())
+            || feature.needs(catalog.history(source.id()).at(time), time, time).first()
+                > upgradedAt + Times.of(source.greatestMaxFuture())
         ? Optional.empty()
         : Optional.of(
             "an entity is marked if %s had one of its ids at two times before release 0.4.0 (load those times again, or apply `fixed_entity: false` if it never was a change feed)"

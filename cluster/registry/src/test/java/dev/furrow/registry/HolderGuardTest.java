@@ -7,8 +7,11 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HolderGuardTest {
   private static final String BATCH = "feed: batch, max_lag: 30d";
@@ -92,6 +95,70 @@ class HolderGuardTest {
   }
 
   @Test
+  void alsoIfAnotherVersionReadsTheFeatureFurtherBack() {
+    define("watermark: caught_up, complete_from: " + Times.format(daysAgo(3)));
+    cluster.internal(new Command.ReportHttpRows(cluster.catalog().table("ledger").id()));
+    load(200, 8);
+    long middle = load(8, 3);
+    cluster.promoteNew("v@v1:n");
+    cluster.promoteNew("v@v1:n ago 3mo");
+
+    Result result = cluster.run(Harness.ADMIN, new Command.RevertLoad(middle, null));
+
+    assertThat(result.toString()).contains("risk version 1 is serving", "v@v1:n is not complete");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v@v1:n ago 1mo", "v@v1:months"})
+  void aHoleThatAWindowHasYetToReachStopsAPromotionAndIsWarnedOf(String ref) {
+    cluster.clock += 10 * Times.DAY;
+    define("watermark: caught_up, complete_from: 2027-03-05T00:00:00Z");
+    load(200, -1);
+    cluster.apply(Harness.gate("recorded: [load_test]"));
+    int version = cluster.register(ref);
+    cluster.run(Harness.passing(version, "load_test"));
+    assertThat(cluster.refused(cluster.promoting(version)).message())
+        .contains(ref + " will not be complete once it reaches a gap", "import that range");
+
+    long filling = load(-1, -4);
+    cluster.run(cluster.promoting(version));
+
+    assertThat(cluster.run(Harness.ADMIN, new Command.RevertLoad(filling, null)).toString())
+        .contains("risk version 1 is serving", "will not be complete");
+  }
+
+  @Test
+  void soDoesAnOpenGapThereWhileAnAcceptedOneOnlyWarns() {
+    define(STREAM);
+    int table = cluster.catalog().table("ledger").id();
+    TimeRange lost = new TimeRange(daysAgo(5), daysAgo(3));
+    cluster.internal(
+        new Command.OpenGap(table, "lost", Gap.Cause.REJECTS, lost, cluster.now(), "lost"));
+    cluster.apply(Harness.gate("recorded: [load_test]"));
+    int version = cluster.register("v@v1:n ago 1mo");
+    cluster.run(Harness.passing(version, "load_test"));
+    assertThat(cluster.refused(cluster.promoting(version)).message())
+        .contains("will not be complete", "has a gap (1)");
+
+    cluster.run(Harness.ADMIN, new Command.AcceptGap(1, "gone for good"));
+
+    assertThat(cluster.run(cluster.promoting(version)).toString())
+        .contains("will be degraded", "accepted gap (1)");
+  }
+
+  @Test
+  void wholeMonthsHoldAHorizonBackOnlyToTheirStart() {
+    cluster.clock += 26 * Times.DAY;
+    define(STREAM);
+    cluster.promoteNew("v@v1:months");
+
+    cluster.apply(source(STREAM + ", retention: 62d"));
+
+    assertThat(cluster.catalog().horizon(cluster.catalog().table("ledger").id()))
+        .isEqualTo(cluster.now() - 62 * Times.DAY);
+  }
+
+  @Test
   void soDoesReopeningAGap() {
     define(STREAM);
     cluster.promoteNew("v@v1:n");
@@ -112,9 +179,10 @@ class HolderGuardTest {
     cluster.apply(
         """
         views: [{name: v, version: 1, team: cards, source: ledger,
-                 features: {n: {agg: count, window: 7d}, hourly: {agg: count, window: 1h}}}]
+                 features: {n: {agg: count, window: 7d}, hourly: {agg: count, window: 1h},
+                            months: {agg: count, window: 1mo, align: month}}}]
         """);
-    cluster.internal(new Command.PublishBackfill(ViewId.parse("v@v1"), 2));
+    cluster.internal(new Command.PublishBackfill(ViewId.parse("v@v1"), 3));
   }
 
   private static String source(String feed) {

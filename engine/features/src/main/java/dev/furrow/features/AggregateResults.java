@@ -30,8 +30,9 @@ final class AggregateResults {
    * @param cells of each of the aggregation's measures
    */
   record Draft(int index, Aggregation aggregation, int[] cells) {
-    /** Adds the aggregation's measures to a plan. */
+    /** Adds the aggregation's measures and fields to a plan. */
     static Draft of(int index, Aggregation aggregation, Window window, FoldPlan.Builder plan) {
+      plan.addFields(aggregation.fields());
       int[] cells = aggregation.measures().stream().mapToInt(m -> plan.add(m, window)).toArray();
       return new Draft(index, aggregation, cells);
     }

@@ -1,6 +1,5 @@
 package dev.furrow.features;
 
-import dev.furrow.catalog.definitions.WindowLength;
 import dev.furrow.catalog.tables.Retention;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -119,7 +118,7 @@ final class Aggregates {
             foldRows(stretch, read, sight, unpurged, /* stopsAtManyGroups= */ false);
           }
         }
-        erasedKeys.judgeAggregates(scan.tableId(), stretch.start, stretch.end, read, sight, mode);
+        erasedKeys.judgeAggregates(scan, stretch.start, stretch.end, read, sight, mode);
         markIncomplete(stretch, read, knownAt, sight);
         requireStillStored(stretch, read);
       }
@@ -161,7 +160,7 @@ final class Aggregates {
                 .simulated(asOf, sight.importsBy())
                 .lastSimulated(asOf);
     long known = Math.min(read.time(), loadedTo);
-    boolean isOfPastMonths = scan.windows().getFirst().kind() == WindowLength.Kind.WHOLE_MONTHS;
+    boolean isOfPastMonths = scan.windows().getFirst().isOfWholeMonths();
     long present = isOfPastMonths ? known : Math.min(end + 1, known);
     return new Stretch(scan, scan.fold().start(end), end, Math.min(end, arrived), present, mode);
   }

@@ -2,7 +2,6 @@ package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.KeyFields;
-import dev.furrow.catalog.definitions.StoredView;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.TableHistory;
@@ -38,13 +37,6 @@ final class Availability {
    */
   record Need(long publishedAt, int tableId, int field, @Nullable Window window, long ttl)
       implements Needed.Reach {
-    @Override
-    public long reach(long time) {
-      if (window != null) {
-        return window.start(time);
-      }
-      return ttl == Times.NEVER ? Times.BEGINNING : time - ttl;
-    }
 
     /** Whether a table that holds this much has a value to give, whole or not. */
     boolean isCovered(Extent extent, Needed times) {
@@ -83,7 +75,8 @@ final class Availability {
       TableHistory history = catalog.history(tableId);
       Extent extent = history.at(asOf);
       return extent == history.at(Times.NEVER - 1)
-          && extent.coverage(field).firstUncovered(time) == Times.NEVER;
+          && extent.coverage(field).firstUncovered(extent.needs(this, time, asOf).last())
+              == Times.NEVER;
     }
   }
 
@@ -179,11 +172,17 @@ final class Availability {
     return groups;
   }
 
-  /** The earliest event time of a row that any value at {@code time} can come from. */
-  long reach(long time) {
+  /** No value at {@code time} comes from an earlier row, whichever loads it is read with. */
+  long reach(Catalog catalog, long time) {
     long reach = Times.NEVER;
     for (Need need : strictest) {
-      reach = need.tableId() == View.NO_TABLE ? reach : Math.min(reach, need.reach(time));
+      if (need.tableId() != View.NO_TABLE) {
+        boolean endsWithLoads = catalog.table(need.tableId()).isBatchSource();
+        reach =
+            Math.min(
+                reach,
+                endsWithLoads ? Times.BEGINNING : Needed.of(need, time, Times.NEVER).first());
+      }
     }
     return reach;
   }
@@ -228,10 +227,6 @@ final class Availability {
     TableHistory history = catalog.history(feature.view().tableId());
     // Fields that were added together have the same coverage, so the first can stand for all.
     int first = history.firstAddedWith(feature.state().lastField());
-    long ttl =
-        feature.view().definition() instanceof StoredView stored && stored.ttl() != null
-            ? Times.of(stored.ttl())
-            : Times.NEVER;
-    return new Need(publishedAt, feature.view().tableId(), first, subject.window(), ttl);
+    return new Need(publishedAt, feature.view().tableId(), first, subject.window(), feature.ttl());
   }
 }

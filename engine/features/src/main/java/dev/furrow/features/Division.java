@@ -13,7 +13,7 @@ import java.util.function.Function;
 
 /**
  * Divides some aggregates over one source among a summary and its supplements. Each goes to the
- * first that has all its measures. It may be shared between threads.
+ * first that has all its measures and fields. It may be shared between threads.
  *
  * @param <P> what each share is compiled to
  */
@@ -58,7 +58,12 @@ final class Division<P> {
     for (Member member : members) {
       int summary = 0;
       while (summary < layouts.size()
-          && !layouts.get(summary).has(member.window(), member.aggregation().measures())) {
+          && !layouts
+              .get(summary)
+              .has(
+                  member.window(),
+                  member.aggregation().measures(),
+                  member.aggregation().fields())) {
         summary++;
       }
       shares.computeIfAbsent(summary, _ -> new ArrayList<>()).add(member);

@@ -47,16 +47,22 @@ record ErasedKeyEffect(StoreReader reader, Values values, Modes modes) {
     return reader.nulledKeys(read.store(), tableId, read.entity(), times, EventFinder.EVER);
   }
 
-  /** Call it once the rows are read, since a purge may have begun meanwhile. */
-  void judgeAggregates(int tableId, long first, long end, Read read, Sight sight, byte mode) {
-    List<KeyReaders.Use> uses = usesOf(tableId, read);
+  /**
+   * Judges a scan's own values, since another's windows may end elsewhere. Call it once the rows
+   * are read, since a purge may have begun meanwhile.
+   */
+  void judgeAggregates(Plan.Scan scan, long first, long end, Read read, Sight sight, byte mode) {
+    List<KeyReaders.Use> uses = usesOf(scan.tableId(), read);
     if (uses.isEmpty()) {
       return;
     }
-    NulledKeys all = find(tableId, new TimeRange(first, end + 1), read);
+    NulledKeys all = find(scan.tableId(), new TimeRange(first, end + 1), read);
     NulledKeys gone = goneFor(sight, all, read);
     NulledKeys lacking = lackingFor(sight, all);
     for (KeyReaders.Use use : uses) {
+      if (!scan.places().contains(use.index())) {
+        continue;
+      }
       Window window = Objects.requireNonNull(use.window());
       long start = Math.max(window.start(end), Times.BEGINNING + 1);
       if (modes.of(use.index()) == mode && gone.newestIn(use.field()) >= start) {

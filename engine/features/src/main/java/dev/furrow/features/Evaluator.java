@@ -1,16 +1,24 @@
 package dev.furrow.features;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.tables.Extent;
+import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Level;
 import dev.furrow.features.fold.Effort;
 import dev.furrow.features.legacy.UpgradeRules;
 import dev.furrow.store.ArchivedRuns;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.StoreReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +47,11 @@ public final class Evaluator {
 
   /** Whether the last read met a row that is sure to be visible. */
   private boolean metARow;
+
+  // What the last read looked at. A sight would keep its catalog alive.
+  private long lastInstant;
+  private long lastSnapshot;
+  private final IntList simulatedFields = new IntArrayList();
 
   public Evaluator(StoreReader reader) {
     this(reader, () -> {}, () -> {});
@@ -92,7 +105,7 @@ public final class Evaluator {
   private Values readServed(Read read, long asOf, Inputs inputs) {
     Catalog catalog = read.catalog();
     read.requireKept(asOf);
-    Availability availability = begin(read, inputs);
+    Availability availability = begin(read, asOf, asOf, inputs);
     Sight sight = Sight.at(asOf, catalog::loadStates);
     for (Availability.Group group : availability.inDoubt(catalog, read.time(), asOf)) {
       GapEffect effect =
@@ -116,16 +129,22 @@ public final class Evaluator {
   }
 
   /**
-   * Whether any table had a row of the entity at {@code asOf}. Call it after the {@link #read} of
-   * that entity and instant, whose values stay valid. It looks further only if that met no row.
+   * Whether any table had a row of the entity at {@code asOf}, or for the last {@link #read} or
+   * {@link #train}, which must be of that entity. Its values stay valid. Whether it met a row
+   * depends on the way that it took, so that only spares the search.
    */
   public boolean knows(Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long asOf) {
     if (metARow) {
       return true;
     }
     try {
-      return new Presence(reader, store, entity, Sight.at(asOf, catalog::loadStates))
-          .inAnyTable(plan, catalog);
+      List<Sight> sights = new ArrayList<>();
+      LongStream.of(asOf, lastInstant)
+          .distinct()
+          .forEach(instant -> sights.add(Sight.at(instant, catalog::loadStates)));
+      simulatedFields.forEach(
+          field -> sights.add(Hindsight.simulation(catalog, lastInstant, lastSnapshot, field)));
+      return new Presence(reader, store, entity, sights).inAnyTable(plan, catalog);
     } finally {
       release(plan);
     }
@@ -176,7 +195,7 @@ public final class Evaluator {
       Read read, Read simulation, long time, long snapshot, Inputs inputs) {
     Catalog catalog = read.catalog();
     read.requireKept(time);
-    Availability availability = begin(read, inputs);
+    Availability availability = begin(read, time, snapshot, inputs);
     Sight served = Sight.at(time, catalog::loadStates);
     Hindsight hindsight = new Hindsight(catalog, time, snapshot, servedTables, simulatedTables);
     for (Availability.Group group : availability.inDoubtWithHindsight(catalog, read.time(), time)) {
@@ -189,7 +208,12 @@ public final class Evaluator {
     if (!simulatedTables.isEmpty() && !simulation.plan().equals(read.plan())) {
       prefetch(simulation, hindsight.simulation(TableHistory.NO_FIELD));
     }
-    hindsight.simulate(modes, sight -> readTables(simulation, snapshot, sight, Modes.SIMULATING));
+    hindsight.simulate(
+        modes,
+        field -> {
+          simulatedFields.add(field);
+          readTables(simulation, snapshot, hindsight.simulation(field), Modes.SIMULATING);
+        });
     return finish(read, simulation.plan(), availability, served, snapshot);
   }
 
@@ -203,16 +227,13 @@ public final class Evaluator {
     long asOf = served.acceptedBy();
     long markedBy = UpgradeRules.rejectsMarkedBy(read.catalog(), asOf, snapshot);
     Sight ofMarks = markedBy == asOf ? served : Sight.at(markedBy, served.loads());
-    if (RejectEffect.isPossible(
-        reader, read.store(), read.entity(), availability, read.time(), ofMarks)) {
-      RejectEffect effect =
-          new RejectEffect(reader, read.store(), read.entity(), read.time(), ofMarks);
-      markRejects(availability, read.catalog(), effect, asOf, snapshot);
+    if (reader.keepsRejectMarks(read.store())) {
+      markRejects(
+          read, availability, simulation.availability(read.catalog()), ofMarks, asOf, snapshot);
     }
     availability.suspects(read.catalog()).mark(values, asOf);
     read.requireStillKept(asOf);
-    return markIfRestored(
-        derive(read.plan(), simulation, read.time(), asOf), read.catalog(), asOf, snapshot);
+    return markIfRestored(derive(read, simulation, asOf, snapshot), read.catalog(), asOf, snapshot);
   }
 
   /**
@@ -233,7 +254,19 @@ public final class Evaluator {
 
   /** A mark is accepted when its row would have been, so training needs no hindsight for it. */
   private void markRejects(
-      Availability availability, Catalog catalog, RejectEffect effect, long asOf, long snapshot) {
+      Read read,
+      Availability availability,
+      Availability simulated,
+      Sight ofMarks,
+      long asOf,
+      long snapshot) {
+    Catalog catalog = read.catalog();
+    long time = read.time();
+    long reach = Math.min(availability.reach(catalog, time), simulated.reach(catalog, time));
+    if (!RejectEffect.isPossible(reader, read.store(), read.entity(), reach, ofMarks)) {
+      return;
+    }
+    RejectEffect effect = new RejectEffect(reader, read.store(), read.entity(), time, ofMarks);
     for (Availability.Group group : availability.groups()) {
       Availability.Need need = group.need();
       byte mode = modes.of(group.indexes()[0]);
@@ -241,12 +274,17 @@ public final class Evaluator {
         continue;
       }
       TableHistory table = catalog.history(need.tableId());
-      if (mode == Modes.AS_SERVED
-          ? effect.touches(need, table.at(asOf), Sight.at(asOf, catalog::loadStates))
-          : effect.touches(
-              need,
-              table.simulated(asOf, snapshot),
-              Hindsight.simulation(catalog, asOf, snapshot, need.field()))) {
+      boolean isServed = mode == Modes.AS_SERVED;
+      Extent extent = isServed ? table.at(asOf) : table.simulated(asOf, snapshot);
+      Sight sight =
+          isServed
+              ? Sight.at(asOf, catalog::loadStates)
+              : Hindsight.simulation(catalog, asOf, snapshot, need.field());
+      Needed times =
+          catalog.cluster().follows(Level.V0_7, snapshot)
+              ? extent.needs(isServed ? need : simulated.needOf(group), time, asOf)
+              : UpgradeRules.timesOfRejects(need, time);
+      if (effect.touches(need, times, extent, sight)) {
         values.markDegraded(group.indexes());
       }
     }
@@ -267,13 +305,16 @@ public final class Evaluator {
     return simulatedTables.get(tableId);
   }
 
-  private Availability begin(Read read, Inputs inputs) {
+  private Availability begin(Read read, long asOf, long snapshot, Inputs inputs) {
     Plan plan = read.plan();
     if (!values.areOf(plan)) {
       touched += plan.footprint().touch();
     }
     modes.reset(plan);
     metARow = false;
+    lastInstant = asOf;
+    lastSnapshot = snapshot;
+    simulatedFields.clear();
     effort.beginRead();
     values.reset(plan);
     inputs.copyTo(values, plan.inputs(), plan.inputIndexes);
@@ -351,14 +392,19 @@ public final class Evaluator {
     return Aggregates.SUMMARISED_SCANS.sum();
   }
 
-  private Values derive(Plan plan, Plan simulation, long time, long asOf) {
+  private Values derive(Read read, Plan simulation, long asOf, long snapshot) {
+    Plan plan = read.plan();
     if (plan.timeIndex != Plan.NO_INDEX) {
-      values.set(plan.timeIndex, time);
+      values.set(plan.timeIndex, read.time());
     }
     for (int i = 0; i < plan.derivations.length; i++) {
       Plan.Derivation derivation = plan.derivations[i];
       if (derivation.expr() instanceof EarlierTime earlier && asOf < earlier.definedAt()) {
         derivation = simulation.derivations[i];
+      }
+      if (derivation.expr() instanceof EarlierTime earlier
+          && earlier.countsInUtc(read.catalog().cluster(), asOf, snapshot)) {
+        derivation = new Plan.Derivation(derivation.index(), earlier.inUtc(), derivation.uses());
       }
       int index = derivation.index();
       for (int used : derivation.uses()) {

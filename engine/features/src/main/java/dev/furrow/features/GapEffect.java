@@ -80,12 +80,13 @@ enum GapEffect {
       }
       Losses losses = extent.losses();
       long last = times.last();
+      boolean countsNow = last >= time || need.window() == null || !need.window().isOfWholeMonths();
       if (losses.refused().touches(first, last)) {
         return NOT_AVAILABLE;
       }
       return inDoubt
               || losses.lasting().touches(first, last)
-              || losses.all().touches(Math.max(first, time), last)
+              || (countsNow && losses.all().touches(Math.max(first, time), last))
           ? DEGRADED
           : NONE;
     }

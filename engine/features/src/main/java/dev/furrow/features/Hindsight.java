@@ -6,7 +6,7 @@ import dev.furrow.store.Sight;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -91,12 +91,15 @@ final class Hindsight {
     }
   }
 
-  /** Runs a pass for each sight that simulated values need, while they are {@code SIMULATING}. */
-  void simulate(Modes modes, Consumer<Sight> pass) {
+  /**
+   * Runs a pass for each field whose {@link #simulation} values need, while they are {@code
+   * SIMULATING}.
+   */
+  void simulate(Modes modes, IntConsumer pass) {
     while (!toSimulate.isEmpty()) {
       int field = toSimulate.getFirst().need().field();
       setModes(field, Modes.SIMULATING, modes);
-      pass.accept(simulation(field));
+      pass.accept(field);
       setModes(field, Modes.SIMULATED, modes);
       toSimulate.removeIf(group -> group.need().field() == field);
     }

@@ -7,6 +7,7 @@ import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.View;
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.FeatureRef;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
@@ -99,7 +100,7 @@ public final class LocalNeeds {
       return table.hadTopicBy(now) ? "a deletion in its topic makes a read list all rows" : null;
     }
     for (Feature feature : featuresOf(table)) {
-      if (feature.reach(now) == Times.BEGINNING) {
+      if (feature.window() instanceof Window window && window.reach() == Times.NEVER) {
         return feature.ref() + " has no window";
       }
     }

@@ -16,6 +16,11 @@ record Places(int size, int[] words, long[] masks) {
         indexes.length, words, Arrays.stream(words).mapToLong(word -> all[word]).toArray());
   }
 
+  boolean contains(int index) {
+    int place = Arrays.binarySearch(words, index >>> 6);
+    return place >= 0 && (masks[place] & (1L << index)) != 0;
+  }
+
   /** Sets or clears their bits. */
   void setIn(long[] bitmap, boolean isSet) {
     for (int i = 0; i < words.length; i++) {

@@ -12,6 +12,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.views.Counting;
 import dev.furrow.catalog.views.Feature;
 import dev.furrow.catalog.views.FeatureDays;
+import dev.furrow.catalog.views.View;
 import dev.furrow.catalog.views.Window;
 import dev.furrow.core.Ago;
 import dev.furrow.core.ErrorCode;
@@ -30,6 +31,7 @@ import dev.furrow.features.fold.FoldPlan;
 import dev.furrow.features.fold.Measure;
 import dev.furrow.features.fold.Measure.Kind;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -41,6 +43,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each feature of a {@link Plan} a place among the values, and groups the work by table. */
 final class PlanCompiler {
@@ -50,7 +54,7 @@ final class PlanCompiler {
   }
 
   /** It has nothing of the instant, so that all editions have the same places. */
-  private record EarlierKey(Ago ago, Set<FeatureDays> days) {}
+  private record EarlierKey(Ago ago, Set<FeatureDays> days, @Nullable FeatureRef zonedFor) {}
 
   /**
    * What a plan is compiled from.
@@ -86,7 +90,7 @@ final class PlanCompiler {
   private final long asOf;
   private final Map<FeatureRef, Counting> countings = new HashMap<>();
   private final Map<FeatureRef, List<LocalDays>> partZones = new HashMap<>();
-  private final Map<FeatureRef, Map<FeatureDays, Feature>> aggregatesBehind = new HashMap<>();
+  private final Map<FeatureRef, Map<FeatureDays, Feature>> featuresBehind = new HashMap<>();
   private int characters;
   private int limitedCharacters;
 
@@ -271,22 +275,56 @@ final class PlanCompiler {
     if (derived.ago().isNone()) {
       return time;
     }
-    Map<FeatureDays, Feature> used = aggregatesBehind(derived);
+    Map<FeatureDays, Feature> used = featuresBehind(derived);
+    boolean hasOnlyAggregates = used.values().stream().allMatch(one -> one.aggregate() != null);
     return earlierTimes.computeIfAbsent(
-        new EarlierKey(derived.ago(), used.keySet()),
+        new EarlierKey(derived.ago(), used.keySet(), hasOnlyAggregates ? null : derived.ref()),
         _ -> {
           int index = newIndex(FieldType.TIMESTAMP);
-          List<Feature> counted =
-              used.values().stream().map(one -> one.withCounting(countingOf(one))).toList();
-          Expr earlier = EarlierTime.of(time, derived.ago(), counted);
+          Expr earlier = earlierTime(time, derived, used.values());
           derivations.add(new Plan.Derivation(index, earlier, new int[] {time}));
           return index;
         });
   }
 
-  private Counting countingOf(Feature aggregate) {
+  /**
+   * It goes by the zone of the aggregates behind it, or else of the stored features, or else of its
+   * time's parts.
+   */
+  private EarlierTime earlierTime(int time, Feature derived, Collection<Feature> behind) {
+    Ago ago = derived.ago();
+    List<Feature> aggregates = behind.stream().filter(one -> one.aggregate() != null).toList();
+    List<LocalDays> zones = zonesOf(aggregates, ago);
+    if (!zones.isEmpty()) {
+      return EarlierTime.of(time, ago, zones, firstDefined(aggregates), Times.BEGINNING);
+    }
+    zones =
+        behind.stream().anyMatch(one -> one.view().tableId() != View.NO_TABLE)
+            ? zonesOf(behind, ago)
+            : Stream.concat(Stream.of(derived), behind.stream())
+                .flatMap(one -> partZonesOf(one).stream())
+                .toList();
+    return EarlierTime.of(
+        time,
+        ago,
+        zones,
+        firstDefined(aggregates.isEmpty() ? behind : aggregates),
+        derived.state().definedAt());
+  }
+
+  private List<LocalDays> zonesOf(Collection<Feature> features, Ago ago) {
+    return features.stream()
+        .flatMap(one -> Stream.ofNullable(one.withCounting(countingOf(one)).zoneOf(ago)))
+        .toList();
+  }
+
+  private static long firstDefined(Collection<Feature> features) {
+    return features.stream().mapToLong(one -> one.state().definedAt()).min().orElseThrow();
+  }
+
+  private Counting countingOf(Feature feature) {
     return countings.computeIfAbsent(
-        aggregate.ref(), _ -> catalog.featureAt(aggregate, asOf).counting());
+        feature.ref(), _ -> catalog.featureAt(feature, asOf).counting());
   }
 
   private List<LocalDays> partZonesOf(Feature feature) {
@@ -296,18 +334,18 @@ final class PlanCompiler {
             feature.ref(), _ -> feature.state().partZonesAt(catalog.cluster().calendars(), asOf));
   }
 
-  /** One for each way of counting days. */
-  private Map<FeatureDays, Feature> aggregatesBehind(Feature feature) {
-    if (feature.aggregate() != null) {
+  /** Those that use no others: one for each way of counting days. */
+  private Map<FeatureDays, Feature> featuresBehind(Feature feature) {
+    if (feature.state().uses().isEmpty()) {
       return Map.of(feature.days(), feature);
     }
-    Map<FeatureDays, Feature> all = aggregatesBehind.get(feature.ref());
+    Map<FeatureDays, Feature> all = featuresBehind.get(feature.ref());
     if (all == null) {
       all = new HashMap<>();
       for (FeatureRef used : feature.state().uses()) {
-        all.putAll(aggregatesBehind(catalog.feature(used)));
+        featuresBehind(catalog.feature(used)).forEach(all::putIfAbsent);
       }
-      aggregatesBehind.put(feature.ref(), all);
+      featuresBehind.put(feature.ref(), all);
     }
     return all;
   }

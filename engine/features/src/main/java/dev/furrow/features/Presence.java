@@ -14,8 +14,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Looks for any visible row of an entity, whatever its event time. */
-record Presence(StoreReader reader, ShardStore store, EntityKey entity, Sight sight) {
+/** Looks for any visible row of an entity, whatever its event time, in any of some sights. */
+record Presence(StoreReader reader, ShardStore store, EntityKey entity, List<Sight> sights) {
   /** In any table of the plan's subject. A plan or a subject without tables misses nobody. */
   boolean inAnyTable(Plan plan, Catalog catalog) {
     // A table whose answer is gone matters only if no other has the entity.
@@ -47,16 +47,20 @@ record Presence(StoreReader reader, ShardStore store, EntityKey entity, Sight si
   }
 
   private boolean in(Table table, List<FurrowException> gone) {
-    try {
-      return in(table);
-    } catch (FurrowException e) {
-      e.rethrowUnless(ErrorCode.GONE);
-      gone.add(e);
-      return false;
+    for (Sight sight : sights) {
+      try {
+        if (in(table, sight)) {
+          return true;
+        }
+      } catch (FurrowException e) {
+        e.rethrowUnless(ErrorCode.GONE);
+        gone.add(e);
+      }
     }
+    return false;
   }
 
-  private boolean in(Table table) {
+  private boolean in(Table table, Sight sight) {
     return table.kind() == Table.Kind.SOURCE
         ? reader.hasEvent(store, table.id(), entity, sight)
         : reader.hasValue(store, table.id(), entity, sight);

@@ -2,6 +2,7 @@ package dev.furrow.features;
 
 import dev.furrow.catalog.tables.Coverage;
 import dev.furrow.catalog.tables.Extent;
+import dev.furrow.catalog.tables.Needed;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.LoadState;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
 /** Says which of an entity's values could be other, had its rejected records been stored. */
 final class RejectEffect {
   /** Many features ask the same, and in a flood every entity is judged. */
-  private record Question(int tableId, int field, long reach, Extent extent) {}
+  private record Question(int tableId, int field, Needed times, Extent extent) {}
 
   private final StoreReader reader;
   private final ShardStore store;
@@ -44,32 +45,26 @@ final class RejectEffect {
 
   /** Spares an entity that has no mark from being judged value by value. */
   static boolean isPossible(
-      StoreReader reader,
-      ShardStore store,
-      EntityKey entity,
-      Availability needs,
-      long time,
-      Sight sight) {
-    return reader.keepsRejectMarks(store)
-        && reader.anyRejectMark(store, entity, needs.reach(time), sight, _ -> true);
+      StoreReader reader, ShardStore store, EntityKey entity, long reach, Sight sight) {
+    return reader.anyRejectMark(store, entity, reach, sight, _ -> true);
   }
 
   /**
    * @param extent what the need's table holds
    * @param sight which chooses those rows
    */
-  boolean touches(Availability.Need need, Extent extent, Sight sight) {
+  boolean touches(Availability.Need need, Needed times, Extent extent, Sight sight) {
     return answers.computeIfAbsent(
-        new Question(need.tableId(), need.field(), need.reach(time), extent),
+        new Question(need.tableId(), need.field(), times, extent),
         question ->
             need.window() == null
                 ? any(question, sight, _ -> true)
-                    && any(question, sight, mayReplaceNewestRow(need, extent, sight))
+                    && any(question, sight, mayReplaceNewestRow(need, times.first(), extent, sight))
                 : any(
                     question,
                     sight,
                     mark ->
-                        reaches(mark, question.reach(), extent.hidden())
+                        reaches(mark, times.first(), times.end(), extent.hidden())
                             && !reader.isMadeUp(store, mark, sight)));
   }
 
@@ -78,7 +73,7 @@ final class RejectEffect {
     return reader.anyRejectMark(
         store,
         entity,
-        question.reach(),
+        question.times().first(),
         ofMarks,
         mark ->
             mark.tableId() == question.tableId()
@@ -89,8 +84,7 @@ final class RejectEffect {
   }
 
   private Predicate<RejectMark> mayReplaceNewestRow(
-      Availability.Need need, Extent extent, Sight sight) {
-    long reach = need.reach(time);
+      Availability.Need need, long reach, Extent extent, Sight sight) {
     Slice found = reader.latest(store, need.tableId(), entity, time, sight);
     if (found == null) {
       boolean isDeleted = reader.hasMetDeletion();
@@ -149,8 +143,13 @@ final class RejectEffect {
             .anyMatch(load -> load.publishedAt() >= writtenAt && load.publishedAt() <= acceptedAt);
   }
 
-  /** Whether its row may lie between {@code first} and the time read, and not be hidden there. */
+  /** For a stored view, which counts rows up to the time read. */
   private boolean reaches(RejectMark mark, long first, Coverage hidden) {
-    return !hidden.covers(Math.max(first, mark.earliest()), Math.min(time, mark.latest()));
+    return reaches(mark, first, time, hidden);
+  }
+
+  /** Whether its row may lie from {@code first} through {@code end}, and not be hidden there. */
+  private static boolean reaches(RejectMark mark, long first, long end, Coverage hidden) {
+    return !hidden.covers(Math.max(first, mark.earliest()), Math.min(end, mark.latest()));
   }
 }

@@ -108,13 +108,9 @@ public final class Sweep {
     boolean isFinished = false;
     try {
       if (swept != null) {
-        long start = swept.start();
         LiveFold.Result result = swept.finish(fold, events, end, sight);
         trail.isTooLarge = result == LiveFold.Result.TOO_LARGE;
-        // It can't lose rows that a purge has taken meanwhile.
-        isFinished =
-            result == LiveFold.Result.FINISHED
-                && start >= reader.expiredBefore(read.store(), scan.tableId());
+        isFinished = result == LiveFold.Result.FINISHED;
         if (isFinished) {
           keep(trail, swept);
         }

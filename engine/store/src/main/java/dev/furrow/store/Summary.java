@@ -1,6 +1,7 @@
 package dev.furrow.store;
 
 import dev.furrow.core.TimeRange;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,12 @@ public interface Summary {
 
   /** What its writer said of all the notes. */
   byte[] layout();
+
+  /**
+   * The fields that its records' rows keep. Any other would read as null, and so must not be read.
+   * Null for a summary of a release before 0.7.0, which does not say.
+   */
+  @Nullable IntList fields();
 
   /** Those that were added to it later. They have the same times, and other notes. */
   List<Summary> supplements();

@@ -8,14 +8,20 @@ import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Load;
 import dev.furrow.client.LoadRequest;
+import dev.furrow.client.Request;
 import dev.furrow.client.Score;
 import dev.furrow.client.ScoreRequest;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -100,6 +106,51 @@ class EarlierTimesTest {
     JsonNode rows =
         cli.json("training-set", "labels.csv", "--features", ref, "--out", model + ".jsonl");
     assertThat(rows.path("stale_rows").asInt()).isEqualTo(lags ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"current, false", "current, true", "behind, false", "behind, true"})
+  void norDoesAnEarlierEventTime(String source, boolean linked) throws IOException {
+    String model = "dated_" + source + "_" + linked;
+    String ref = source + "_v@v1:n" + (linked ? " via links@v1:partner" : "");
+    owner.promote(
+        model,
+        """
+        features: [{name: n, ref: '%s_v@v1:n'%s}]
+        tolerate_lag: 3h
+        model: {kind: linear, weights: [1], missing: 0}
+        """
+            .formatted(source, linked ? ", via: 'links@v1:partner'" : ""));
+    boolean lags = source.equals("behind");
+    // The link has a row by then, and the stream's watermark has all but reached it.
+    String time = Times.format(START - Times.HOUR);
+    Map<String, ?> read = Map.of("entity", 1, "features", List.of(ref), "event_time", time);
+
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .until(() -> client.post("/v1/read", read).has("degraded") == lags);
+    Cli cli = CLUSTER.cli();
+    JsonNode scores =
+        cli.json(
+            "score-set",
+            "--all=links@v1",
+            "--model",
+            model,
+            "--event-time",
+            time,
+            "--out",
+            model + ".csv");
+    assertThat(scores.path("degraded_rows").asInt()).isEqualTo(lags ? 1 : 0);
+    Map<String, Object> order = new HashMap<>(Map.of("features", List.of(ref), "hindsight", true));
+    order.put("snapshot", client.post("/v1/training-sets", order).get("snapshot"));
+    order.put("labels", List.of(Map.of("borrower", 1, "event_time", time)));
+    byte[] rows =
+        client.send(Request.post("/v1/training-sets/rows", Body.json(order))).orThrow().body();
+    try (RootAllocator memory = new RootAllocator();
+        ArrowStreamReader reader = new ArrowStreamReader(new ByteArrayInputStream(rows), memory)) {
+      reader.loadNextBatch();
+      assertThat(reader.getVectorSchemaRoot().getVector("_stale").getObject(0)).isEqualTo(lags);
+    }
   }
 
   @Test

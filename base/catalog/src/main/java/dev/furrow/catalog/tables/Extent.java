@@ -1,6 +1,7 @@
 package dev.furrow.catalog.tables;
 
 import dev.furrow.catalog.definitions.StreamSettings;
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -37,6 +38,10 @@ public final class Extent {
   private final Table table;
   private final boolean hasSimulated;
   private final boolean upgraded;
+
+  /** Before release 0.7.0, whole months also needed the month that they leave out. */
+  private final boolean monthsNeedNoMore;
+
   private final boolean existed;
   private final boolean isMirror;
   private final Coverage loaded;
@@ -75,6 +80,7 @@ public final class Extent {
     hasSimulated = !batches.simulated().isEmpty();
     this.losses = losses;
     upgraded = rules.isAtLeast(Level.V0_3);
+    monthsNeedNoMore = rules.isAtLeast(Level.V0_7);
     this.existed = existed;
     this.isMirror = isMirror;
     loaded = batches.ranges();
@@ -137,10 +143,28 @@ public final class Extent {
    */
   public Needed needs(Needed.Reach reach, long time, long asOf) {
     long loadedTo = loadedTo(time, asOf);
-    long end = reach.end(time, loadedTo);
+    long due = lastDue(time, loadedTo);
+    boolean leavesMonthOut =
+        monthsNeedNoMore && reach.window() instanceof Window window && window.isOfWholeMonths();
+    return Needed.of(reach, time, loadedTo)
+        .through(leavesMonthOut ? Needed.of(reach, time, due + 1).end() : due);
+  }
+
+  /** The same for a batch source, were its loads to end no later than {@code loadedTo}. */
+  public Needed needsIfLoadedTo(Needed.Reach reach, long time, long asOf, long loadedTo) {
+    return Needed.of(reach, time, Math.min(loadedTo, loadedTo(time, asOf)));
+  }
+
+  /** With the times up to {@code asOf} that its window has yet to reach. */
+  public Needed needsInTime(Needed.Reach reach, long time, long asOf) {
+    return needs(reach, time, asOf).through(lastDue(asOf, loadedTo(asOf, asOf)));
+  }
+
+  /** The last event time of which the table should have all rows, for a read of {@code time}. */
+  private long lastDue(long time, long loadedTo) {
     // Before the table existed, an import's end can't stand in for the loads that came after it.
     boolean endsWithLoad = loadedTo <= time && (existed || byField[0].contains(time));
-    return new Needed(reach.reach(end), end, endsWithLoad ? loadedTo - 1 : time);
+    return endsWithLoad ? loadedTo - 1 : time;
   }
 
   /** Whether a batch source's simulated window may lack rows that serving's would have had. */

@@ -1,10 +1,13 @@
 package dev.furrow.catalog.tables;
 
 import dev.furrow.catalog.views.Window;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The event times that one value needs of its table. Only {@link Extent#needs} works them out.
+ * The event times that one value needs of its table. A window need not end at the time that is
+ * read, so whatever judges a value takes its times from here, by way of {@link Extent#needs}.
  *
  * @param first the earliest of a row that it can come from
  * @param end the last that it counts
@@ -14,14 +17,33 @@ import org.jspecify.annotations.Nullable;
 public record Needed(long first, long end, long last) {
   /** A window or a ttl. */
   public interface Reach {
-    /** The earliest event time that counts, if the last is {@code end}. */
-    long reach(long end);
-
     @Nullable Window window();
 
-    /** See {@link Window#end}. */
-    default long end(long time, long loadedTo) {
-      return window() instanceof Window window ? window.end(time, loadedTo) : time;
+    /** A stored view's, in microseconds, or {@link Times#NEVER}. */
+    long ttl();
+  }
+
+  /**
+   * Those of a read at {@code time}, of a table that must cover just what the value counts.
+   *
+   * @param loadedTo see {@link Window#end}
+   */
+  public static Needed of(Reach reach, long time, long loadedTo) {
+    if (reach.window() instanceof Window window) {
+      long end = window.end(time, loadedTo);
+      return new Needed(window.start(end), end, end);
     }
+    return new Needed(
+        reach.ttl() == Times.NEVER ? Times.BEGINNING : time - reach.ttl(), time, time);
+  }
+
+  /** The same value, of a table that must cover all times up to another. */
+  Needed through(long time) {
+    return new Needed(first, end, time);
+  }
+
+  /** From {@link #first} through {@link #last}. */
+  public TimeRange covered() {
+    return new TimeRange(first, last + 1);
   }
 }

@@ -10,6 +10,7 @@ import dev.furrow.core.FeatureRef;
 import dev.furrow.core.LocalDays;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +28,12 @@ public record Feature(FeatureRef ref, View view, int index, Ago ago, Counting co
 
   /** The event time at which it is read for a request at {@code time}. */
   public long readAt(long time) {
-    return ago.before(
-        time, goesByZone(ago) && counting.days() instanceof LocalDays days ? days : LocalDays.UTC);
+    return ago.before(time, Objects.requireNonNullElse(zoneOf(ago), LocalDays.UTC));
+  }
+
+  /** The zone in which it counts an {@code ago}, or null if it has none for that. */
+  public @Nullable LocalDays zoneOf(Ago span) {
+    return goesByZone(span) ? counting.days() : null;
   }
 
   /**
@@ -55,6 +60,11 @@ public record Feature(FeatureRef ref, View view, int index, Ago ago, Counting co
     return extent.needs(this, readAt(time), asOf);
   }
 
+  /** The same, with all that its later requests will need of the times up to {@code now}. */
+  public Needed needsFrom(Extent extent, long now) {
+    return extent.needsInTime(this, readAt(now), now);
+  }
+
   /** Its name, with its {@code ago}. */
   public FeatureRef asPinned() {
     return ref.earlier(ago);
@@ -71,16 +81,11 @@ public record Feature(FeatureRef ref, View view, int index, Ago ago, Counting co
         : null;
   }
 
-  /**
-   * The earliest event time of a row that its value at {@code time} can come from. For a request's
-   * time, give it {@link #readAt}.
-   */
   @Override
-  public long reach(long time) {
-    if (view.definition() instanceof StoredView stored) {
-      return stored.ttl() == null ? Times.BEGINNING : time - Times.of(stored.ttl());
-    }
-    return window() instanceof Window window ? window.start(time) : time;
+  public long ttl() {
+    return view.definition() instanceof StoredView stored && stored.ttl() != null
+        ? Times.of(stored.ttl())
+        : Times.NEVER;
   }
 
   @Override

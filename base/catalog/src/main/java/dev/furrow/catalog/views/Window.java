@@ -66,8 +66,16 @@ public record Window(
     return kind == SLIDING ? Times.NEVER : calendar().monthStart(time, 1);
   }
 
-  /** The first instant in the window whose last is {@code end}. */
+  public boolean isOfWholeMonths() {
+    return kind == WHOLE_MONTHS;
+  }
+
+  /**
+   * The first instant in the window whose last is {@code end}. That is what {@link #end} gave, and
+   * not the time that is read.
+   */
   public long start(long end) {
+    assert kind != WHOLE_MONTHS || calendar().monthStart(end + 1, 0) == end + 1 : "no month's end";
     if (length == Times.NEVER) {
       return origin;
     }

@@ -12,6 +12,7 @@ public abstract sealed class Choice extends Partial permits LatestPerValue, Newe
 
   /** Folds just its rows, whatever the plan's windows. The result is valid until the next call. */
   public final Fold foldBy(FoldPlan plan) {
+    fold.requireFields(plan.measuredFields());
     Fold second = fold.partials().secondFold();
     second.begin(plan, _ -> Long.MIN_VALUE);
     addTo(second);

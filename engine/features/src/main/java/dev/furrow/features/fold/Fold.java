@@ -58,6 +58,9 @@ public final class Fold {
   /** For the rows that a summary should no longer have. Most folds never need it. */
   private @Nullable Fold lost;
 
+  /** That of the summary whose rows are among the slices. */
+  private @Nullable SummaryLayout summarised;
+
   /** The size of each set, if they were counted in passes or elsewhere. */
   private int @Nullable [] setSizes;
 
@@ -121,6 +124,7 @@ public final class Fold {
    */
   public boolean finishFrom(
       Summary summary, SummaryRecord record, StoreReader reader, Checkpoint.Source checkpoints) {
+    summarised = SummaryLayout.of(summary);
     for (int i = 0; i < record.blockCount(); i++) {
       cover.add(RowCopy.of(record.block(i)));
     }
@@ -141,6 +145,16 @@ public final class Fold {
       return (!isOutdated || mergeOutdated(summary, record)) && !isUndecided && partials.settle();
     } catch (FoldAllowance.Exceeded _) {
       return false;
+    }
+  }
+
+  /**
+   * Throws unless its rows have these fields. Those that a summary left out would pass for null.
+   */
+  void requireFields(int[] fields) {
+    if (summarised != null && !summarised.keeps(fields, plan)) {
+      throw new IllegalStateException(
+          "a summary lacks one of the fields " + Arrays.toString(fields));
     }
   }
 
@@ -380,6 +394,7 @@ public final class Fold {
   private void reset(FoldPlan next) {
     plan = next;
     setSizes = null;
+    summarised = null;
     isUndecided = false;
     makeRoom();
     clearResults();

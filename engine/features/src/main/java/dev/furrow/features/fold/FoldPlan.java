@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ public final class FoldPlan {
 
   private final List<List<Slot>> slots;
   private final WindowSteps steps;
+  private final int[] measuredFields;
+  private final int[] otherFields;
 
   // The same again in two parts, of which a batch of narrow columns needs nothing else.
   private final NarrowSteps narrowSteps;
@@ -70,6 +73,9 @@ public final class FoldPlan {
             .map(group -> PackedSlots.filtering(List.copyOf(group.values())).slots())
             .toList();
     steps = WindowSteps.of(slots);
+    measuredFields = builder.measuredFields.stream().toArray();
+    otherFields =
+        builder.fields.stream().filter(field -> !builder.measuredFields.get(field)).toArray();
     cellCount = builder.cellCount;
     long[] emptyCells = new long[cellCount];
     int sets = 0;
@@ -150,7 +156,7 @@ public final class FoldPlan {
     return known.readings();
   }
 
-  /** Whether a summary has all of its measures. */
+  /** Whether a summary has all of its measures and fields. */
   public boolean canUse(Summary summary) {
     return useOf(summary).isComplete();
   }
@@ -182,6 +188,16 @@ public final class FoldPlan {
     return IntStream.range(0, windows.length)
         .mapToObj(window -> layout.readingOf(slots.get(window), windows[window].reach()))
         .toArray(Reading[]::new);
+  }
+
+  /** Those of the source that its measures read, in ascending order. */
+  int[] measuredFields() {
+    return measuredFields;
+  }
+
+  /** Those that are only read from the rows which its measures choose. */
+  int[] otherFields() {
+    return otherFields;
   }
 
   ColumnNumbers columns() {
@@ -246,7 +262,14 @@ public final class FoldPlan {
     private final ColumnNumbers columns = new ColumnNumbers();
     private final CircuitBuilder circuit = new CircuitBuilder(columns);
     private final Map<Window, Map<Measure, Slot>> slots = new LinkedHashMap<>();
+    private final BitSet measuredFields = new BitSet();
+    private final BitSet fields = new BitSet();
     private int cellCount;
+
+    /** Names fields that are read in finishing an aggregate. */
+    public void addFields(IntStream read) {
+      read.forEach(fields::set);
+    }
 
     /** Adds a measure, and returns its first cell in the {@link Fold}. */
     public int add(Measure measure, Window window) {
@@ -264,6 +287,7 @@ public final class FoldPlan {
     }
 
     private Slot newSlot(Measure measure) {
+      measure.fields().forEach(measuredFields::set);
       int cell = cellCount;
       cellCount += measure.kind().accumulator.cells();
       if (measure.kind().accumulator instanceof Moment) {

@@ -78,6 +78,9 @@ public final class LiveFold {
   private long rowsTaken;
   private boolean isTorn;
 
+  /** The earliest start of a window since it was last found to hold no expired row. */
+  private long uncheckedFrom;
+
   /** Lists the key's blocks, and has none of their rows yet. */
   public LiveFold(FoldPlan plan, Sizes sizes, EntityEvents events, long time, long asOf) {
     this.plan = plan;
@@ -89,6 +92,7 @@ public final class LiveFold {
     starts = Stream.of(plan.windows()).map(one -> new Edge(one.start(time))).toArray(Edge[]::new);
     end = new Edge(time + 1);
     builtFrom = end.at();
+    uncheckedFrom = plan.start(time);
     List<Block> blocks =
         events.between(plan.start(time), end.at(), asOf, false).stream().map(Slice::block).toList();
     looseRows = blocks.stream().filter(block -> block.ordinal() < 0).mapToLong(Block::rows).sum();
@@ -140,6 +144,7 @@ public final class LiveFold {
     }
 
     Result finish(Changes log, long time, long acceptedBy) {
+      uncheckedFrom = Math.min(uncheckedFrom, plan.start(time));
       boolean isSound =
           move(end, time + 1, LiveFold.this::startOf, GAINED) && accept(log, acceptedBy);
       for (int i = 0; i < starts.length && isSound; i++) {
@@ -153,6 +158,11 @@ public final class LiveFold {
       if (!isSound || rowsTaken > Limbs.MAX_ADDITIONS || !measures.repair(fold, this::rowsOf)) {
         return Result.SPOILT;
       }
+      // It can't take out the rows that a purge has deleted meanwhile.
+      if (uncheckedFrom < events.expiredBefore()) {
+        return Result.SPOILT;
+      }
+      uncheckedFrom = plan.start(time);
       fold.begin(plan, time);
       measures.writeTo(fold);
       return Result.FINISHED;

@@ -3,6 +3,8 @@ package dev.furrow.features.fold;
 import dev.furrow.core.FieldType;
 import dev.furrow.features.expr.Condition;
 import dev.furrow.features.expr.Expr;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One mergeable quantity over the rows that pass a filter. Aggregates are computed from measures,
@@ -55,6 +57,17 @@ public record Measure(Kind kind, Condition rows, Expr column, int limit) {
   /** A measure of the rows themselves rather than of a field. */
   public static Measure ofRows(Kind kind, Condition rows) {
     return new Measure(kind, rows, EVENT_TIME);
+  }
+
+  /** The source's fields that it measures or filters by. */
+  IntStream fields() {
+    return Stream.concat(column.variables(), rows.variables())
+        .mapToInt(Expr.Variable::slot)
+        .filter(slot -> slot >= 0);
+  }
+
+  boolean reads(int field) {
+    return fields().anyMatch(own -> own == field);
   }
 
   /** Names the measure in checkpoint files, whichever views it serves. */

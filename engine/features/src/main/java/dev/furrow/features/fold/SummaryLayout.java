@@ -12,12 +12,17 @@ import dev.furrow.store.Summary;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * What the notes of a summary's records hold: for each window, pages of its measures over the rows
@@ -28,7 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class SummaryLayout {
   private static final int MAX_KNOWN = 256;
-  private static final Map<ByteBuffer, SummaryLayout> KNOWN = new ConcurrentHashMap<>();
+  private static final Map<Key, SummaryLayout> KNOWN = new ConcurrentHashMap<>();
 
   /**
    * Where a plan's windows find their measures.
@@ -36,16 +41,21 @@ public final class SummaryLayout {
    * @param pages the numbers of those that it reads
    * @param steps of all windows together, whose operands are a place among these pages, and a
    *     word's on that page
-   * @param isComplete false if a measure is lacking
+   * @param isComplete false if a measure or a field is lacking
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Use(SummaryLayout layout, int[] pages, PackedSlots steps, boolean isComplete) {}
+
+  private record Key(ByteBuffer encoded, IntList fields) {}
 
   private record Section(CheckpointLayout pages, int firstPage) {}
 
   private final Map<Window, Section> sections = new HashMap<>();
 
-  private SummaryLayout(byte[] encoded) {
+  private final BitSet listedFields = new BitSet();
+
+  private SummaryLayout(byte[] encoded, IntList fields) {
+    fields.forEach(listedFields::set);
     int firstPage = 0;
     for (Bytes.Reader in = new Bytes.Reader(encoded); in.remaining() > 0; ) {
       Window window = readWindow(in);
@@ -63,8 +73,10 @@ public final class SummaryLayout {
       KNOWN.clear();
     }
     byte[] encoded = summary.layout();
+    IntList fields = Objects.requireNonNullElse(summary.fields(), IntList.of());
     SummaryLayout layout =
-        KNOWN.computeIfAbsent(ByteBuffer.wrap(encoded), _ -> new SummaryLayout(encoded));
+        KNOWN.computeIfAbsent(
+            new Key(ByteBuffer.wrap(encoded), fields), _ -> new SummaryLayout(encoded, fields));
     summary.attach(layout);
     return layout;
   }
@@ -128,10 +140,27 @@ public final class SummaryLayout {
         : Times.NEVER;
   }
 
-  public boolean has(Window window, List<Measure> measures) {
+  /** Whether it serves an aggregate that has these measures, and reads these fields. */
+  public boolean has(Window window, List<Measure> measures, IntStream fields) {
     Section section = sections.get(window);
     return section != null
-        && measures.stream().allMatch(measure -> section.pages().has(measure, window.reach()));
+        && measures.stream().allMatch(measure -> section.pages().has(measure, window.reach()))
+        && fields.allMatch(
+            field ->
+                listedFields.get(field) || measures.stream().anyMatch(one -> one.reads(field)));
+  }
+
+  /**
+   * Whether the records' rows have all these fields, given that the pages have a plan's measures.
+   * No release has written a measure without its own fields, listed or not.
+   */
+  boolean keeps(int[] fields, FoldPlan measured) {
+    for (int field : fields) {
+      if (!listedFields.get(field) && Arrays.binarySearch(measured.measuredFields(), field) < 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   Use useFor(FoldPlan plan) {
@@ -140,7 +169,7 @@ public final class SummaryLayout {
     List<Slot> slots = new ArrayList<>();
     Int2IntMap pageOfCell = new Int2IntOpenHashMap();
     Int2IntMap wordOfCell = new Int2IntOpenHashMap();
-    boolean isComplete = true;
+    boolean isComplete = keeps(plan.otherFields(), plan);
     for (int i = 0; i < windows.length; i++) {
       Section section = sections.getOrDefault(windows[i], new Section(CheckpointLayout.EMPTY, 0));
       Reading reading = section.pages().readingOf(plan.slots(i), windows[i].reach());

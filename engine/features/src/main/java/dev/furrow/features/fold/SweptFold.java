@@ -48,7 +48,7 @@ public final class SweptFold {
   }
 
   /** The earliest event time that its next move reads. */
-  public long start() {
+  private long start() {
     return plan.start(time);
   }
 

@@ -3,7 +3,9 @@ package dev.furrow.features.legacy;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClusterRecord;
 import dev.furrow.catalog.tables.Gap;
+import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.views.Window;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.features.Read;
@@ -119,6 +121,15 @@ public record UpgradeRules(
         .filter(gap -> gap.cause() == Gap.Cause.UPGRADE)
         .mapToLong(gap -> Math.min(gap.closedAt(), knownAt))
         .reduce(asOf, Math::max);
+  }
+
+  /** Before release 0.7.0, a reject was held against a window as if that ended at the time read. */
+  public static Needed timesOfRejects(Needed.Reach reach, long time) {
+    if (!(reach.window() instanceof Window window)) {
+      return Needed.of(reach, time, Times.NEVER);
+    }
+    long end = window.isOfWholeMonths() ? window.nextLeap(time) - 1 : time;
+    return new Needed(window.start(end), time, time);
   }
 
   /** See {@link StoreReader#newestDoubled}. A new snapshot also asks of earlier instants. */

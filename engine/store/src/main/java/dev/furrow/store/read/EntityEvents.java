@@ -63,6 +63,11 @@ public final class EntityEvents {
     return new Era(table.uid(), Math.max(table.loads(rules.loads()).lastChange(), rewrittenAt));
   }
 
+  /** The event time from which no retention has taken a row. Ask it after reading the rows. */
+  public long expiredBefore() {
+    return table.expiredBefore();
+  }
+
   /**
    * Exactly the visible rows of {@code [from, to)}. They are valid until the reader's next read.
    */

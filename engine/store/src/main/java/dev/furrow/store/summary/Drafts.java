@@ -85,7 +85,7 @@ public final class Drafts extends RecordMaker {
         var label =
             new SummaryFile.Label(
                 table.id(), uid, baseUid, order.asOf(), serves, order.foreseenLoad());
-        writers.add(new SummaryRunWriter(shelf, label, order.layout()));
+        writers.add(new SummaryRunWriter(shelf, label, order));
       }
     }
     return writers;

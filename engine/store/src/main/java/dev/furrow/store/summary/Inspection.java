@@ -13,6 +13,7 @@ import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.Downloads;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.table.StoreTable;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -69,7 +70,9 @@ public final class Inspection extends RecordMaker {
           opened.stream()
               .filter(
                   file ->
-                      file.label().equals(label) && Arrays.equals(file.layout(), order.layout()))
+                      file.label().equals(label)
+                          && Arrays.equals(file.layout(), order.layout())
+                          && IntList.of(order.fields()).equals(file.fields()))
               .toList();
       require(!ofStretch.isEmpty(), "is of other times or views");
       summaries.add(new SummaryRun(ofStretch));

@@ -2,19 +2,25 @@ package dev.furrow.store.summary;
 
 import dev.furrow.core.Bytes;
 import dev.furrow.core.TimeRange;
+import dev.furrow.store.SummaryWriter.Order;
 import dev.furrow.store.bytes.ByteSource;
 import dev.furrow.store.bytes.Health;
 import dev.furrow.store.bytes.LocalFile;
 import dev.furrow.store.segment.HashIndex;
 import dev.furrow.store.segment.RecordFile;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One range of hashes of a summary, as a {@link RecordFile}. The footer has the version, the {@link
- * Label}, the file's place in the summary, the layout and the index. After its key, a record has:
+ * Label}, the file's place in the summary, the layout, the index and the fields that its records'
+ * rows keep. Releases before 0.7.0 neither write those fields nor read past the index. After its
+ * key, a record has:
  *
  * <ol>
  *   <li>its horizon: a time after every row that the entity had, visible or not;
@@ -25,6 +31,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Damage condemns only the summary, which is then written again.
  *
+ * @param fields null if its writer listed none
  * @param firstHash no later file has a hash before its own first
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -35,6 +42,7 @@ record SummaryFile(
     long firstHash,
     byte[] layout,
     RecordFile records,
+    @Nullable IntList fields,
     Health health) {
   static final long MAGIC = 0x4D53574F52525546L; // "FURROWSM"
   private static final int VERSION = 2;
@@ -85,6 +93,7 @@ record SummaryFile(
           in.int64(),
           in.sized(),
           new RecordFile(file, HashIndex.read(in)),
+          in.remaining() == 0 ? null : readFields(in),
           health);
     } catch (RuntimeException e) {
       file.close();
@@ -92,8 +101,12 @@ record SummaryFile(
     }
   }
 
+  private static IntList readFields(Bytes.Reader in) {
+    return IntList.of(IntStream.range(0, in.count()).map(_ -> in.count()).toArray());
+  }
+
   static byte[] footer(
-      Label label, int number, boolean isLast, long firstHash, byte[] layout, HashIndex index) {
+      Label label, int number, boolean isLast, long firstHash, Order order, HashIndex index) {
     boolean foresees = label.foreseenLoad() != 0;
     Bytes.Writer out =
         new Bytes.Writer().int8(foresees ? FORESEEING_VERSION : VERSION).varint(label.tableId());
@@ -102,7 +115,9 @@ record SummaryFile(
     if (foresees) {
       out.int64(label.foreseenLoad());
     }
-    index.write(out.varint(number).varint(isLast ? 1 : 0).int64(firstHash).sized(layout));
+    index.write(out.varint(number).varint(isLast ? 1 : 0).int64(firstHash).sized(order.layout()));
+    out.varint(order.fields().length);
+    IntStream.of(order.fields()).forEach(out::varint);
     return out.toArray();
   }
 

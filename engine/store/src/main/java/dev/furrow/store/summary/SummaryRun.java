@@ -12,6 +12,7 @@ import dev.furrow.store.segment.HashCuts;
 import dev.furrow.store.segment.RecordFile;
 import dev.furrow.store.table.BackdatedLoads;
 import dev.furrow.store.table.LoadIndex;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -199,6 +200,11 @@ public final class SummaryRun implements Summary {
   @Override
   public byte[] layout() {
     return files[0].layout().clone();
+  }
+
+  @Override
+  public @Nullable IntList fields() {
+    return files[0].fields();
   }
 
   @Override

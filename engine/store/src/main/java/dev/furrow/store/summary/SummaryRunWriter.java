@@ -1,6 +1,7 @@
 package dev.furrow.store.summary;
 
 import dev.furrow.store.FileSet;
+import dev.furrow.store.SummaryWriter.Order;
 import dev.furrow.store.bytes.Buffer;
 import dev.furrow.store.bytes.FileOutput;
 import dev.furrow.store.segment.RecordWriter;
@@ -16,7 +17,7 @@ import java.util.Map;
 final class SummaryRunWriter implements AutoCloseable {
   private final SummaryShelf shelf;
   private final SummaryFile.Label label;
-  private final byte[] layout;
+  private final Order order;
   private final List<Path> paths = new ArrayList<>();
   private final Map<Path, FileSet.File> finished = new LinkedHashMap<>();
   private RecordWriter file;
@@ -24,10 +25,10 @@ final class SummaryRunWriter implements AutoCloseable {
   private long lastHash;
   private long bytes;
 
-  SummaryRunWriter(SummaryShelf shelf, SummaryFile.Label label, byte[] layout) throws IOException {
+  SummaryRunWriter(SummaryShelf shelf, SummaryFile.Label label, Order order) throws IOException {
     this.shelf = shelf;
     this.label = label;
-    this.layout = layout;
+    this.order = order;
     file = beginFile();
   }
 
@@ -61,7 +62,7 @@ final class SummaryRunWriter implements AutoCloseable {
 
   private void finishFile(boolean isLast) throws IOException {
     int number = paths.size() - 1;
-    file.finish(SummaryFile.footer(label, number, isLast, firstHash, layout, file.writeIndex()));
+    file.finish(SummaryFile.footer(label, number, isLast, firstHash, order, file.writeIndex()));
     finished.put(paths.getLast(), file.describe());
     file.close();
   }

@@ -173,7 +173,7 @@ final class SetScorer {
               .feeds()
               .replayedLag(catalog, store, key, set.asOf())
               .worse(others.lag())
-              .less(set.asOf() - set.eventTime());
+              .at(set.eventTime(), set.asOf(), catalog);
       boolean degraded = values.isDegraded() || Staleness.degrades(lag.micros(), lag.late());
       judge(values, Staleness.isTooStale(lag.micros(), toleratedLag), degraded, unknown)
           .writeTo(out);

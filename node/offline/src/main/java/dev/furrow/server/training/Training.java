@@ -310,7 +310,7 @@ public final class Training {
                   .feeds()
                   .replayedLag(catalog, store, entity, snapshot)
                   .worse(others.lag())
-                  .less(Math.max(0, snapshot - time))
+                  .at(time, snapshot, catalog)
               : features
                   .feeds()
                   .ofTrainingRow(evaluator, catalog, store, entity, time, snapshot)

@@ -91,8 +91,8 @@ public final class Feeds {
           Math.max(otherPartition, other.otherPartition));
     }
 
-    /** How far the same feeds are behind an earlier event time. */
-    public Lag less(long ago) {
+    /** Without what a stream may yet change of earlier times. */
+    private Lag less(long ago) {
       long rest = micros == Long.MAX_VALUE ? micros : Math.max(0, micros - ago);
       return new Lag(
           table,
@@ -109,7 +109,14 @@ public final class Feeds {
      * has yet to deliver may be late rows, corrections and deletions of any time.
      */
     public Lag ago(long ago) {
-      return new Lag(stream, streamMicros, false, 0, "", 0, otherPartition).worse(less(ago));
+      return new Lag(stream, streamMicros, false, 0, stream, streamMicros, otherPartition)
+          .worse(less(ago));
+    }
+
+    /** That of a set's values at an event time. Instants before release 0.7.0 keep their marks. */
+    public Lag at(long eventTime, long asOf, Catalog catalog) {
+      long earlier = Math.max(0, asOf - eventTime);
+      return catalog.cluster().follows(Level.V0_7, asOf) ? ago(earlier) : less(earlier);
     }
 
     public void writeTo(Bytes.Writer out) {

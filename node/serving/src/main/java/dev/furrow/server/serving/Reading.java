@@ -298,7 +298,8 @@ public final class Reading implements RouteGroup {
     if (read.refusesLag() && Staleness.isTooStale(lag)) {
       throw stale(timeline, feeds, read.store(), asOf);
     }
-    return Math.max(0, Math.max(lag, feeds.missedLoad()) - Math.max(0, asOf - eventTime));
+    long earlier = Math.max(0, asOf - eventTime);
+    return Math.max(feeds.ago(earlier).micros(), Math.max(lag, feeds.missedLoad()) - earlier);
   }
 
   static FurrowException stale(Timeline timeline, Feeds.Lag feeds, ShardStore store, long asOf) {
@@ -364,7 +365,7 @@ public final class Reading implements RouteGroup {
         .record(query.entity(), others)
         .thenApply(
             _ -> {
-              long late = feeds == null ? 0 : feeds.less(Math.max(0, asOf - eventTime)).late();
+              long late = feeds == null ? 0 : feeds.ago(Math.max(0, asOf - eventTime)).late();
               Long lag = feeds == null ? null : lag(read, feeds, eventTime, asOf);
               return Json.bytes(
                   new Answer(
