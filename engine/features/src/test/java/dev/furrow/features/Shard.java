@@ -15,6 +15,7 @@ import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FeatureRef;
+import dev.furrow.core.HashRange;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -34,11 +35,13 @@ import dev.furrow.registry.Proposal;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.RestorePlan;
 import dev.furrow.registry.Result;
+import dev.furrow.store.Heritage;
 import dev.furrow.store.Loads;
 import dev.furrow.store.LocalNeed;
 import dev.furrow.store.NotResidentException;
 import dev.furrow.store.PurgeOrder;
 import dev.furrow.store.Removal;
+import dev.furrow.store.Rounds;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.block.Vectors;
 import dev.furrow.store.bytes.ArchiveCache;
@@ -64,6 +67,7 @@ final class Shard implements AutoCloseable {
   private final Storage storage;
   private long position;
   private Level level;
+  private Heritage heritage = Heritage.NONE;
 
   final Checkpoints checkpoints = new Checkpoints(this::catalog);
   final Summaries summaries = new Summaries(this::catalog);
@@ -287,6 +291,16 @@ final class Shard implements AutoCloseable {
     reopen(whileDown);
   }
 
+  /** Goes on as the lower half of a shard that has split. */
+  void split(HashRange half) {
+    long shared = position;
+    restart(() -> heritage = new Heritage(half, Heritage.Birth.LOWER_HALF, () -> shared));
+  }
+
+  boolean hasSplit() {
+    return heritage.hasSibling();
+  }
+
   /** The tails come back from their spills. */
   void saveAndRestart() {
     store.save().join();
@@ -364,6 +378,6 @@ final class Shard implements AutoCloseable {
             table -> catalog.loadStates(table),
             table -> catalog.erased(table),
             table -> catalog.cutoffs(table));
-    store = storage.open(folder, loads, Throwable::printStackTrace);
+    store = storage.open(folder, loads, Rounds.NONE, heritage, Throwable::printStackTrace);
   }
 }
