@@ -120,7 +120,7 @@ final class CrossedSource implements AutoCloseable {
     sql = new SqlHistory(zone, isBatch);
     archive = new Archive(ObjectStore.at(ArchiveUrl.of(folder)), "test", folder);
     cache = new ArchiveCache(ArchiveCache.Origin.of(archive), folder.resolve("cache"), 1 << 24);
-    shard = new Shard(folder.resolve("store"), FOUNDED, isBatch ? 2 << 10 : 16 << 10);
+    shard = new Shard(folder.resolve("store"), FOUNDED, 16 << 10);
     shard.useArchive(cache);
     String stream = "feed: stream, watermark: caught_up, complete_from: 2026-01-01T00:00:00Z";
     definition =

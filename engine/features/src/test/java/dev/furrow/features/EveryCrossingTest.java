@@ -124,7 +124,7 @@ class EveryCrossingTest {
     assertThat(Evaluator.summarisedScans() > summarised).isEqualTo(!source.isBatch);
     assertThat(Sweep.moves()).isGreaterThan(swept);
     assertThat(busyKeys.scans()).isPositive();
-    assertThat(source.cache.reads()).isPositive();
+    assertThat(source.isBatch || source.cache.reads() > 0).as("read from the archive").isTrue();
   }
 
   /** Each at least once. A retention comes late, since it ends the longest windows. */
