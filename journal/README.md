@@ -20,6 +20,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [rollback-rehearsal](rollback-rehearsal.md) | Rehearsing a rollback |
 | | [entities](entities.md) | Several entity types in a model |
 | | [more-aggregates](more-aggregates.md), [loans and months](loans-and-months.md) | Percentiles, modes, sketches, the newest events and computed values |
+| | [every-crossing](every-crossing.md) | One place for a window's times, and one test of every aggregate by every way |
 | | [loan-query](loan-query.md) | How much of a real loan model can be expressed |
 | | [draft-features](draft-features.md) | Trying features before they are applied |
 | | [policies-and-readers](policies-and-readers.md) | A floor under every gate, and who may read |

@@ -156,7 +156,8 @@ class EarlierTimesTest {
   @Test
   void itExcusesABatchSourcesAgeButNotTheStreamThatIsReadWithIt() {
     assertThat(lagOf("ledger_v@v1:n")).isGreaterThan(Duration.ofDays(19));
-    Object dated = Map.of("entity", 1, "features", List.of("ledger_v@v1:n"), "event_time", daysAgo(30));
+    Object dated =
+        Map.of("entity", 1, "features", List.of("ledger_v@v1:n"), "event_time", daysAgo(30));
     assertThat(client.post("/v1/read", dated).get("lag_ms").asLong()).isZero();
     assertThat(lagOf("ledger_v@v1:n ago 30d")).isLessThan(Duration.ofMinutes(30));
     assertThat(lagOf("ledger_v@v1:n ago 30d", "behind_v@v1:n ago 30d"))

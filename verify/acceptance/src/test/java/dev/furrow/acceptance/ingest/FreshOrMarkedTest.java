@@ -98,7 +98,8 @@ class FreshOrMarkedTest {
     assertThat(present.degraded()).isTrue();
     assertThat(present.lagMs()).isGreaterThan(20 * 60_000);
     assertThat(client.read(request.withEventTime(NOW)).degraded()).isTrue();
-    assertThat(client.read(request.withEventTime(watermark - Times.MINUTE)).lagMs()).isGreaterThan(20 * 60_000);
+    assertThat(client.read(request.withEventTime(watermark - Times.MINUTE)).lagMs())
+        .isGreaterThan(20 * 60_000);
     assertThat(client.read(request.withAsOf(present.asOf())).lagMs()).isNull();
     assertThat(feastLookup(count).at("/error/code").asString()).isEqualTo("stale");
   }
