@@ -35,6 +35,17 @@ save(
     one=np.int64(1),
 )
 
+# A code past the table's end makes the runtime quote it.
+save(
+    "indexing",
+    [
+        node("ReduceSum", ["x"], ["sum"]),
+        node("Cast", ["sum"], ["code"], to=TensorProto.INT64),
+        node("Gather", ["table", "code"], ["y"]),
+    ],
+    table=np.arange(10, dtype=np.float32),
+)
+
 # The row says how much memory to fill.
 save(
     "growing",

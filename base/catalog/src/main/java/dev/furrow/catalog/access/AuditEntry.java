@@ -1,5 +1,6 @@
 package dev.furrow.catalog.access;
 
+import dev.furrow.catalog.legacy.QuotedValues;
 import dev.furrow.core.Micros;
 import org.jspecify.annotations.Nullable;
 
@@ -17,4 +18,9 @@ public record AuditEntry(
     String action,
     String subject,
     String detail,
-    @Nullable String reason) {}
+    @Nullable String reason) {
+  public AuditEntry {
+    detail = QuotedValues.cutFrom(detail);
+    reason = QuotedValues.cutFromAny(reason);
+  }
+}

@@ -1,5 +1,6 @@
 package dev.furrow.catalog.gates;
 
+import dev.furrow.catalog.legacy.QuotedValues;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Shared;
 import dev.furrow.catalog.access.Actor;
@@ -50,7 +51,7 @@ public record GateResult(
   private static final int QUOTED_CHARS = 300;
 
   public GateResult {
-    evidence = KeyedEvidence.withoutKey(evidence);
+    evidence = KeyedEvidence.withoutKey(QuotedValues.cutFrom(evidence));
     model = Shared.of(model);
     digest = Shared.of(digest);
     policy = policy == null ? null : Shared.of(policy);

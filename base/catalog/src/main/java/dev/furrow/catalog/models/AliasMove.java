@@ -1,5 +1,6 @@
 package dev.furrow.catalog.models;
 
+import dev.furrow.catalog.legacy.QuotedValues;
 import dev.furrow.catalog.Shared;
 import dev.furrow.catalog.gates.GateResult;
 import dev.furrow.core.EntityKey;
@@ -53,6 +54,7 @@ public record AliasMove(
   }
 
   public AliasMove {
+    reason = QuotedValues.cutFromAny(reason);
     approvals = List.copyOf(approvals);
   }
 

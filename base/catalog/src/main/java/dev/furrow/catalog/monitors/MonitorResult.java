@@ -1,5 +1,6 @@
 package dev.furrow.catalog.monitors;
 
+import dev.furrow.catalog.legacy.QuotedValues;
 import dev.furrow.core.Micros;
 import java.util.Collections;
 import java.util.Map;
@@ -27,6 +28,7 @@ public record MonitorResult(
 
   public MonitorResult {
     metrics = Collections.unmodifiableMap(new TreeMap<>(metrics));
+    evidence = QuotedValues.cutFrom(evidence);
   }
 
   public boolean failed() {

@@ -120,7 +120,12 @@ final class OnnxSession implements AutoCloseable {
       double[] scores = run(numbers);
       return index < scores.length ? scores[index] : Double.NaN;
     } catch (OrtException e) {
-      throw FurrowException.refused("the model failed on these values: " + e.getMessage());
+      // The runtime's words may quote a value, which neither the caller nor the logs may have.
+      throw FurrowException.refused(
+          "the model failed on these values; "
+              + (String.valueOf(e.getMessage()).contains("alloc")
+                  ? "it could not allocate the memory for them"
+                  : "to see why, run it on this entity's training row"));
     } finally {
       lock.unlockRead(stamp);
     }

@@ -1,5 +1,7 @@
 package dev.furrow.server.decisions;
 
+import dev.furrow.catalog.legacy.QuotedValues;
+import java.util.Objects;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
@@ -24,12 +26,14 @@ import tools.jackson.databind.node.StringNode;
  * @param through the last erasure that counts
  */
 public record KeysInDecisions(ErasedKeys keys, ErasureOrder order, long through) {
+  private static final int REFUSAL = Decision.TABLE.indexOf("refusal");
+
   /** The fields that can have some. */
   public static final List<Integer> FIELDS =
       List.of(
           Decision.TABLE.indexOf("inputs"),
           Decision.TABLE.indexOf("entities"),
-          Decision.TABLE.indexOf("refusal"));
+REFUSAL);
 
   public static KeysInDecisions of(Catalog catalog) {
     boolean applies = catalog.cluster().level().isAtLeast(Level.V0_6);
@@ -37,11 +41,13 @@ public record KeysInDecisions(ErasedKeys keys, ErasureOrder order, long through)
         applies ? catalog.erasures() : ErasedKeys.NONE, ErasureOrder.of(catalog), Times.NEVER);
   }
 
+  /** Also without {@link QuotedValues}. */
   public RowVersion hiddenIn(RowVersion row) {
     List<@Nullable Object> values = null;
     for (int field : FIELDS) {
-      if (row.value(field) instanceof String json
-          && hiddenIn(json, row.eventTime()) instanceof String rest) {
+      if (row.value(field) instanceof String stored
+          && shown(field, stored, row.eventTime()) instanceof String rest
+          && !rest.equals(stored)) {
         values = values == null ? new ArrayList<>(row.values()) : values;
         values.set(field, rest);
       }
@@ -57,6 +63,11 @@ public record KeysInDecisions(ErasedKeys keys, ErasureOrder order, long through)
             row.retraction(),
             row.standing(),
             values);
+  }
+
+  private String shown(int field, String stored, long time) {
+    String text = field == REFUSAL ? QuotedValues.cutFrom(stored) : stored;
+    return Objects.requireNonNullElse(hiddenIn(text, time), text);
   }
 
   /** One of those fields of a decision of some time without them, or null if it has none. */

@@ -70,6 +70,17 @@ class UnrulyModelsTest {
   }
 
   @Test
+  void aFailureQuotesNoValue() throws IOException {
+    promote("indexing");
+
+    Response failed = score("indexing", 73_519.0, 0).join();
+
+    assertRefused(failed, 409, "failed on these values");
+    assertThat(failed.text()).doesNotContain("73519");
+    assertThat(score("indexing", 3.0, 0).join().json().get("score").asInt()).isEqualTo(3);
+  }
+
+  @Test
   void aRowThatCirclesInATreeIsEndedAndHoldsUpNoOtherModel() throws IOException {
     promote("circling");
 
