@@ -675,3 +675,9 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1807](bugs/1807-earlier-time-hides-lag.md) | An earlier event time hid a stream's lag |
 | [1808](bugs/1808-ago-silences-a-warning.md) | One model with `ago` silenced a revert's warning for all |
 | [1809](bugs/1809-hole-ahead-of-a-window.md) | A promotion ignored a hole that its window had yet to reach |
+| [1660](bugs/1660-gate-measures-undelivered-values.md) | A gate passed a bad version on values that its feed had not delivered |
+| [1661](bugs/1661-one-busy-key-ends-a-run.md) | One busy merchant blinded a monitor |
+| [1662](bugs/1662-stalled-part-blames-a-version.md) | A stalled shard of a second entity rolled back a sound model |
+| [1663](bugs/1663-measure-at-its-limit-fails.md) | A measure that was exactly at its limit failed |
+| [1664](bugs/1664-old-batch-view-is-promoted.md) | A view whose last load was 400 days old was promoted |
+| [1665](bugs/1665-model-error-shows-a-value.md) | A model's error showed a restricted value to every token |

@@ -62,6 +62,7 @@ final class FeatureHealth {
       Stream.of(
               overdue(table.id()),
               missedLoad(table.id(), /* surely= */ true),
+              ofUnknownCadence(table.id()),
               lagging(table, watermark, spec.tolerateLag()))
           .filter(Objects::nonNull)
           .forEach(objections::add);
@@ -252,6 +253,22 @@ final class FeatureHealth {
             history.table().name(),
             Times.format(history.loadedThrough(time)),
             Durations.formatMicros(cadence.interval()));
+  }
+
+  /** Until loads or a max lag show how old its rows may be, only a night's age is known to do. */
+  private @Nullable String ofUnknownCadence(int tableId) {
+    TableHistory history = catalog.history(tableId);
+    long end = history.loadedThrough(time);
+    if (!catalog.cluster().follows(Level.V0_7, time)
+        || history.table().stream() != null
+        || history.table().maxLag() != null
+        || history.at(time).cadence().established()
+        || end == Times.BEGINNING
+        || !Cadence.NIGHTLY.isLate(age(history))) {
+      return null;
+    }
+    return "%s is not known to be current: its newest load ends at %s, and nothing says how old that may be (load newer rows, or state its max_lag)"
+        .formatted(history.table().name(), Times.format(end));
   }
 
   /** Of a batch table's newest load. */

@@ -53,11 +53,25 @@ class CompleteAndCurrentTest {
   }
 
   @Test
-  void aSingleOldLoadOnlyWarnsSinceItShowsNoInterval() {
+  void untilLoadsShowAnIntervalATableMustBeANightOldOrStateItsMaxLag() {
     view("", "grade");
-    cluster.load("v@v1", LOAD, daysAgo(400), daysAgo(21));
+    cluster.load("v@v1", LOAD, daysAgo(400), daysAgo(13));
+    var promote = promoting(GRADE);
+    assertThat(objections(promote)).contains("not known to be current", "max_lag");
 
-    assertThat(warnings(promoting(GRADE))).contains("degraded", "not current");
+    cluster.load("v@v1", LOAD, daysAgo(13), daysAgo(3));
+    assertThat(objections(promote)).contains("not known to be current");
+
+    view("max_lag: 30d,", "grade");
+    assertThat(warnings(promote)).isEmpty();
+  }
+
+  @Test
+  void oneLoadUpToLastNightIsCurrent() {
+    view("", "grade");
+    cluster.load("v@v1", LOAD, daysAgo(400), daysAgo(1));
+
+    assertThat(warnings(promoting(GRADE))).isEmpty();
   }
 
   @Test

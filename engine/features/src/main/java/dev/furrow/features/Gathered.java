@@ -2,6 +2,7 @@ package dev.furrow.features;
 
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
 import java.io.ByteArrayOutputStream;
@@ -32,6 +33,9 @@ public record Gathered(List<byte[]> parts) {
   private static final int TEXT = 32;
   private static final int WIDE = 64;
   private static final int TIMED = 128;
+
+  /** No value is both a text and a wide number. */
+  private static final int REFUSAL = TEXT | WIDE;
 
   public static byte[] encode(Values values) {
     Bytes.Writer out = new Bytes.Writer(values.size() * (1 + Long.BYTES));
@@ -77,8 +81,27 @@ public record Gathered(List<byte[]> parts) {
     return new byte[0];
   }
 
-  public static boolean isGone(byte[] part) {
-    return part.length == 0;
+  /** The same for any other refusal of one key. From level 7. */
+  public static byte[] refused(FurrowException refusal) {
+    return new Bytes.Writer()
+        .int8(REFUSAL)
+        .string(refusal.code().name())
+        .string(refusal.getMessage())
+        .toArray();
+  }
+
+  /** Whether it is {@link #gone} or {@link #refused}. An evaluation that needs it throws. */
+  public static boolean hasFailed(byte[] part) {
+    return part.length == 0 || part[0] == REFUSAL;
+  }
+
+  private static FurrowException failureOf(byte[] part) {
+    if (part.length == 0) {
+      return FurrowException.gone("what this needs of another entity or time is gone");
+    }
+    Bytes.Reader in = new Bytes.Reader(part);
+    in.int8();
+    return new FurrowException(ErrorCode.valueOf(in.string()), in.string());
   }
 
   /** The values of a part whose key the request gives as null. */
@@ -155,8 +178,8 @@ public record Gathered(List<byte[]> parts) {
       throw new IllegalStateException("the plan's parts were not gathered");
     }
     for (int number = 0; number < parts.size(); number++) {
-      if (isGone(parts.get(number))) {
-        throw FurrowException.gone("what this needs of another entity or time is gone");
+      if (hasFailed(parts.get(number))) {
+        throw failureOf(parts.get(number));
       }
       PlanPart part = planned.get(number);
       int marks = 0;

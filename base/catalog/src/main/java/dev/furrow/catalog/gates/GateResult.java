@@ -1,11 +1,11 @@
 package dev.furrow.catalog.gates;
 
-import dev.furrow.catalog.legacy.QuotedValues;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Shared;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.legacy.KeyedEvidence;
+import dev.furrow.catalog.legacy.QuotedValues;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.core.Micros;
 import java.util.Collections;

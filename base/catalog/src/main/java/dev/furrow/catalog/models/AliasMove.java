@@ -1,8 +1,8 @@
 package dev.furrow.catalog.models;
 
-import dev.furrow.catalog.legacy.QuotedValues;
 import dev.furrow.catalog.Shared;
 import dev.furrow.catalog.gates.GateResult;
+import dev.furrow.catalog.legacy.QuotedValues;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Micros;
 import java.util.List;

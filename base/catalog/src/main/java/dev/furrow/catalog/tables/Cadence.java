@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  */
 public record Cadence(long interval, boolean established) {
   static final Cadence NONE = new Cadence(Times.NEVER, false);
+  public static final Cadence NIGHTLY = new Cadence(Times.DAY, false);
 
   private static final int RECENT_STEPS = 7;
   private static final int STEPS_TO_ESTABLISH = 2;
@@ -67,7 +68,7 @@ public record Cadence(long interval, boolean established) {
   }
 
   /** Whether a view whose newest load ended this long ago has missed a load. */
-  boolean isLate(long age) {
+  public boolean isLate(long age) {
     return age / 2 > interval;
   }
 }

@@ -31,6 +31,7 @@ import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
 import dev.furrow.server.serving.Instants;
 import dev.furrow.server.serving.Others;
+import dev.furrow.server.serving.Refusals;
 import dev.furrow.server.training.Labels;
 import dev.furrow.server.training.Share;
 import dev.furrow.store.ShardStore;
@@ -152,9 +153,12 @@ final class SetScorer {
       try {
         scoreKept(row);
       } catch (FurrowException e) {
-        e.rethrowUnless(ErrorCode.GONE);
-        new ScoredRow(Double.NaN, false, false, false, "gone: " + e.getMessage(), List.of())
-            .writeTo(out);
+        // History that is lacking is lacking for every key.
+        if (!Refusals.isOfOneRow(e) || e instanceof Assessment.NotAvailable) {
+          throw e;
+        }
+        String refusal = e.code().code() + ": " + e.getMessage();
+        new ScoredRow(Double.NaN, false, false, false, refusal, List.of()).writeTo(out);
       }
     }
 
@@ -193,7 +197,6 @@ final class SetScorer {
           if (failure.code() != ErrorCode.REFUSED) {
             throw failure;
           }
-          // Its own words may quote a value.
           refusal = "the model failed on these values, or at a reason's baseline";
         }
       }

@@ -35,6 +35,7 @@ import dev.furrow.server.serving.Gatherer;
 import dev.furrow.server.serving.Instants;
 import dev.furrow.server.serving.Others;
 import dev.furrow.server.serving.PlanCaches;
+import dev.furrow.server.serving.Refusals;
 import dev.furrow.store.ShardStore;
 import dev.furrow.timeline.Timeline;
 import java.nio.ByteBuffer;
@@ -64,6 +65,13 @@ public final class Training {
   private static final long RECIPE_BYTES = 256 << 10;
 
   private record Columns(List<ModelSpec.Input> inputs, @Nullable String subject, String draft) {}
+
+  /** What a call wants besides the values. Sent by ordinal; to 0.6.0, a check's is the second. */
+  private enum Purpose {
+    VALUES,
+    WITH_UNKNOWN,
+    CHECK
+  }
 
   private record Compiled(Plan plan, Feeds feeds) {}
 
@@ -141,15 +149,21 @@ public final class Training {
    *     Plan#labelFields}
    */
   public TrainingRows evaluate(Recipe recipe, RowBatch labels) {
-    return evaluate(recipe, labels, false);
+    return evaluate(recipe, labels, Purpose.VALUES);
   }
 
   /** The same, and finds the rows that are {@link TrainingRows#isUnknown}, which takes longer. */
   public TrainingRows evaluateFindingUnknown(Recipe recipe, RowBatch labels) {
-    return evaluate(recipe, labels, true);
+    return evaluate(recipe, labels, Purpose.WITH_UNKNOWN);
   }
 
-  private TrainingRows evaluate(Recipe recipe, RowBatch labels, boolean findUnknown) {
+  /** The same, but a row whose evaluation is refused is null and stale, and ends no other. */
+  public TrainingRows evaluateForCheck(Recipe recipe, RowBatch labels) {
+    return evaluate(recipe, labels, Purpose.CHECK);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private TrainingRows evaluate(Recipe recipe, RowBatch labels, Purpose purpose) {
     if (labels.size() > maxRows(recipe)) {
       throw new FurrowException(
           ErrorCode.TOO_LARGE,
@@ -171,14 +185,14 @@ public final class Training {
     byte[] head =
         new Bytes.Writer()
             .varint(labels.size())
-            .varint(findUnknown ? 1 : 0)
+            .varint(purpose.ordinal())
             .sized(Json.bytes(recipe))
             .toArray();
     Plan plan = plan(recipe);
     List<Others> found = plan.hasParts() ? gather(recipe, plan, labels) : List.of();
     TrainingRows rows =
         Rerouting.call(timeline, map -> askAll(map, recipe, plan, head, labels, found));
-    if (findUnknown) {
+    if (purpose != Purpose.VALUES) {
       unknownKeys.among(plan, labels, recipe.snapshot()).stream().forEach(rows::markUnknown);
     }
     return rows;
@@ -229,7 +243,7 @@ public final class Training {
   private final class Part {
     private final Catalog catalog;
     private final ShardStore store;
-    private final boolean findUnknown;
+    private final Purpose purpose;
     private final Recipe recipe;
     private final RowBatch labels;
     private final Bytes.Reader gathered;
@@ -242,7 +256,7 @@ public final class Training {
       this.store = store;
       Bytes.Reader head = new Bytes.Reader(request.sized());
       int labelsInCall = head.count();
-      findUnknown = head.count() != 0;
+      purpose = Purpose.values()[head.count()];
       byte[] json = head.sized();
       recipe = recipes.get(ByteBuffer.wrap(json), _ -> Json.read(json, Recipe.class));
       catalog = catalog(recipe);
@@ -290,11 +304,23 @@ public final class Training {
       Others others = features.plan().hasParts() ? Others.readFrom(gathered) : Others.NONE;
       Inputs inputs = new Inputs(labels, row, others.values());
       long snapshot = recipe.snapshot();
-      Values values =
-          recipe.hindsight()
-              ? evaluator.read(features.plan(), catalog, store, entity, time, snapshot, inputs)
-              : evaluator.train(
-                  features.plan(), catalog, store, entity, time, time, snapshot, inputs, sweep);
+      Values values;
+      try {
+        values =
+            recipe.hindsight()
+                ? evaluator.read(features.plan(), catalog, store, entity, time, snapshot, inputs)
+                : evaluator.train(
+                    features.plan(), catalog, store, entity, time, time, snapshot, inputs, sweep);
+      } catch (FurrowException e) {
+        if (e.code() == ErrorCode.GONE || !Refusals.isOfOneRow(e)) {
+          throw e;
+        }
+        if (purpose != Purpose.CHECK) {
+          throw refusalOf(labels, row, e.code(), "is refused, since " + e.getMessage());
+        }
+        rows.setRefused(row);
+        return;
+      }
       int unavailable = values.firstNotAvailable();
       if (unavailable >= 0) {
         FeatureRef ref = recipe.refs().get(unavailable);
@@ -302,7 +328,7 @@ public final class Training {
         throw refusalOf(labels, row, ErrorCode.REFUSED, "has no value of " + ref + ": " + why);
       }
       boolean unknown =
-          findUnknown
+          purpose != Purpose.VALUES
               && !evaluator.knows(features.plan(), catalog, store, entity, recipe.snapshot());
       Feeds.Lag lag =
           recipe.hindsight()

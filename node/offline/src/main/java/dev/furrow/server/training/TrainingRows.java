@@ -84,7 +84,10 @@ public final class TrainingRows {
     return (int) (bits(row, types.length) >>> FLAG_BITS);
   }
 
-  /** Whether serving would have refused the row, because a feed lagged. */
+  /**
+   * Whether serving would have refused the row, because a feed lagged or, in a check, for any
+   * cause.
+   */
   public boolean isStale(int row) {
     return (bits(row, types.length) & STALE) != 0;
   }
@@ -242,11 +245,20 @@ public final class TrainingRows {
     }
 
     void setGone(int row) {
+      setNullRow(row, GONE);
+    }
+
+    /** It is null, like one that is gone, and stale, since serving would have refused it. */
+    void setRefused(int row) {
+      setNullRow(row, GONE | STALE);
+    }
+
+    private void setNullRow(int row, int flags) {
       int start = row * wordsPerRow(types.length);
       for (int column : allColumns) {
         setNull(start, column);
       }
-      words.put(start + types.length, GONE);
+      words.put(start + types.length, flags);
     }
 
     private void setNull(int start, int column) {

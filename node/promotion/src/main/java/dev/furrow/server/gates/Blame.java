@@ -73,6 +73,9 @@ final class Blame {
     RequestTrial other = rival == null || theirs == null || theirs.isGone() ? null : theirs;
     RequestTrial judged = mayHaveBeenCatchingUp(request, other) ? ours.withoutLag() : ours;
     Refusal refusal = refusal(version, request, judged);
+    if (ours.lag() instanceof String lag && judged.lag() == null && !isOfTheVersion(refusal)) {
+      return new LeftOut(lag);
+    }
     if (refusal == null) {
       return wasPutToIt(request) ? refusedOnlyLive(request, ours, other) : new Scored();
     }
@@ -84,6 +87,14 @@ final class Blame {
       return new LeftOut(refusal.text());
     }
     return refusal.equals(NOT_FINITE) ? new Scored() : new Failed(refusal.text());
+  }
+
+  /** Whether it would be the same on the values that a lagging feed had yet to deliver. */
+  private static boolean isOfTheVersion(@Nullable Refusal refusal) {
+    return refusal != null
+        && (refusal.cause() == Cause.REQUEST
+            || refusal.cause() == Cause.HISTORY
+            || refusal.cause() == Cause.REASONS);
   }
 
   /** No version would have answered it. An outage stops feeds too, and a replay sees only that. */

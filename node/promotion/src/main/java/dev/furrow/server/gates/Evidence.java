@@ -104,7 +104,7 @@ final class Evidence implements LiveEvidence {
       if (run.holdout == null) {
         throw new Unmeasurable("the run had no holdout; give one with --holdout");
       }
-      requireSize(run.holdout, new BitSet(), new BitSet());
+      requireSize(new HoldoutSize(run.holdout, new BitSet(), new BitSet(), new BitSet()));
       usedHoldout = run.holdout;
     }
     return usedHoldout;
@@ -125,8 +125,8 @@ final class Evidence implements LiveEvidence {
   /** The holdout's rows that count. */
   int[] rows() {
     HoldoutScorer.Scored scored = scored(contest.candidate());
-    BitSet leftOut = knownOnly ? scored.unknown() : new BitSet();
-    return HoldoutScorer.rowsBut(scored.gone(), leftOut, holdout());
+    BitSet unknown = knownOnly ? scored.unknown() : new BitSet();
+    return HoldoutScorer.rowsBut(scored.leftOut(), unknown, holdout());
   }
 
   int goneRows() {
@@ -144,14 +144,14 @@ final class Evidence implements LiveEvidence {
             version.version(),
             _ -> run.scorer.score(version, rows, contest.snapshot(), run.ticket));
     metUnknown |= !scored.unknown().isEmpty();
-    if (!scored.unknown().isEmpty() || !scored.gone().isEmpty()) {
-      requireSize(rows, scored.unknown(), scored.gone());
+    if (!scored.unknown().isEmpty() || !scored.leftOut().isEmpty()) {
+      requireSize(new HoldoutSize(rows, scored.unknown(), scored.gone(), scored.refused()));
     }
     return scored;
   }
 
-  private void requireSize(Holdout rows, BitSet unknown, BitSet gone) {
-    new HoldoutSize(rows, unknown, gone).require(contest.gate().definition().holdout(), check);
+  private void requireSize(HoldoutSize size) {
+    size.require(contest.gate().definition().holdout(), check);
   }
 
   @Override

@@ -28,17 +28,25 @@ public final class HoldoutScorer {
   private static final long SLICE_NANOS = Duration.ofMillis(50).toNanos();
 
   /**
-   * @param scores of every row, with NaN for one that is gone or that the model failed on
-   * @param keptRows the rows that are not gone
+   * @param scores of every row, with NaN for one that is left out or that the model failed on
+   * @param keptRows the rows that are not left out
    * @param knownRows the same without the unknown
    * @param unknown the rows whose keys no table knows
+   * @param gone the rows that an erasure or a retention took
+   * @param refused the other rows that serving would have refused, for a lag or for their values
    */
   record Scored(
       Observations scores,
       Observations keptRows,
       Observations knownRows,
       BitSet unknown,
-      BitSet gone) {}
+      BitSet gone,
+      BitSet refused) {
+    /** The rows that no check measures. */
+    BitSet leftOut() {
+      return union(gone, refused);
+    }
+  }
 
   private final Timeline timeline;
   private final Workers workers;
@@ -58,24 +66,22 @@ public final class HoldoutScorer {
     double[] scores = new double[holdout.size()];
     Sample ofAll = new Sample();
     Sample ofKnown = new Sample();
-    int stale = 0;
     int degraded = 0;
     BitSet unknown = new BitSet();
     BitSet gone = new BitSet();
+    BitSet refused = new BitSet();
     for (int from = 0; from < holdout.size(); from += training.maxRows(recipe)) {
       ticket.check();
       LoadedModel model = Unmeasurable.ifRefused(() -> Futures.await(models.get(version)));
       int to = Math.min(holdout.size(), from + training.maxRows(recipe));
       RowBatch labels = holdout.piece(model.plan().labelFields(), from, to);
-      TrainingRows rows =
-          Unmeasurable.ifRefused(() -> training.evaluateFindingUnknown(recipe, labels));
+      TrainingRows rows = Unmeasurable.ifRefused(() -> training.evaluateForCheck(recipe, labels));
       System.arraycopy(scores(version, rows, ticket), 0, scores, from, rows.size());
       for (int row = 0; row < rows.size(); row++) {
-        if (rows.isGone(row)) {
-          gone.set(from + row);
+        if (!isMeasured(rows, row)) {
+          (rows.isStale(row) ? refused : gone).set(from + row);
           continue;
         }
-        stale += rows.isStale(row) ? 1 : 0;
         degraded += rows.isDegraded(row) ? 1 : 0;
         unknown.set(from + row, rows.isUnknown(row));
         double[] numbers = Arrays.copyOf(numbers(model.plan(), rows, row), model.plan().size() + 1);
@@ -93,29 +99,43 @@ public final class HoldoutScorer {
                 holdout,
                 Times.format(snapshot),
                 gone.isEmpty() ? "" : ", without " + gone.cardinality() + " that are gone",
-                stale == 0 ? "" : ", " + stale + " of them stale",
+                refused.isEmpty()
+                    ? ""
+                    : ", without " + refused.cardinality() + " that serving would have refused",
                 degraded == 0 ? "" : ", " + degraded + " across a gap or a reject",
                 unknown.isEmpty()
                     ? ""
                     : ", " + unknown.cardinality() + " of keys that no table knows");
+    BitSet leftOut = union(gone, refused);
     boolean external = version.spec().model() instanceof Predictor.External;
     return new Scored(
         new Observations(external ? null : scores, List.of(), origin),
         new Observations(
-            external ? null : Observations.pick(scores, rowsBut(gone, new BitSet(), holdout)),
+            external ? null : Observations.pick(scores, rowsBut(leftOut, new BitSet(), holdout)),
             ofAll.rows(),
             origin),
         new Observations(
-            external ? null : Observations.pick(scores, rowsBut(gone, unknown, holdout)),
+            external ? null : Observations.pick(scores, rowsBut(leftOut, unknown, holdout)),
             ofKnown.rows(),
             origin + (unknown.isEmpty() ? "" : " left out")),
         unknown,
-        gone);
+        gone,
+        refused);
   }
 
-  static int[] rowsBut(BitSet gone, BitSet leftOut, Holdout holdout) {
+  private static boolean isMeasured(TrainingRows rows, int row) {
+    return !rows.isGone(row) && !rows.isStale(row);
+  }
+
+  private static BitSet union(BitSet some, BitSet others) {
+    BitSet both = (BitSet) some.clone();
+    both.or(others);
+    return both;
+  }
+
+  static int[] rowsBut(BitSet leftOut, BitSet unknown, Holdout holdout) {
     return IntStream.range(0, holdout.size())
-        .filter(row -> !gone.get(row) && !leftOut.get(row))
+        .filter(row -> !leftOut.get(row) && !unknown.get(row))
         .toArray();
   }
 
@@ -141,7 +161,7 @@ public final class HoldoutScorer {
     int row = from;
     do {
       scores[row] =
-          rows.isGone(row) ? Double.NaN : scorer.scoreOrNaN(numbers(model.plan(), rows, row));
+          isMeasured(rows, row) ? scorer.scoreOrNaN(numbers(model.plan(), rows, row)) : Double.NaN;
     } while (++row < scores.length && System.nanoTime() - began < SLICE_NANOS);
     return row;
   }

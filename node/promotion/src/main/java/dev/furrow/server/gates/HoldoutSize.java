@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * @param unknown rows whose keys no table knows; they all look alike to a model, so they don't
  *     count
  */
-record HoldoutSize(Holdout holdout, BitSet unknown, BitSet gone) {
+record HoldoutSize(Holdout holdout, BitSet unknown, BitSet gone, BitSet refused) {
   void require(HoldoutRule rule, Check check) {
     atLeast(rule.minEntities(), "min_entities", entities(_ -> true), "");
     if (check instanceof Check.Quality quality && quality.metric() != Check.Metric.RMSE) {
@@ -47,19 +47,24 @@ record HoldoutSize(Holdout holdout, BitSet unknown, BitSet gone) {
   }
 
   private int entities(IntPredicate among) {
-    return holdout.entities(row -> !unknown.get(row) && !gone.get(row) && among.test(row));
+    return holdout.entities(
+        row -> !unknown.get(row) && !gone.get(row) && !refused.get(row) && among.test(row));
   }
 
   private void atLeast(int least, String setting, int entities, String which) {
     if (entities < least) {
       throw new Unmeasurable(
-          "the holdout is too small to tell: it has %d entities%s, under the gate's %s of %d%s%s"
+          "the holdout is too small to tell: it has %d entities%s, under the gate's %s of %d%s%s%s"
               .formatted(
                   entities,
                   which,
                   setting,
                   least,
                   gone.isEmpty() ? "" : "; %d of its rows are gone".formatted(gone.cardinality()),
+                  refused.isEmpty()
+                      ? ""
+                      : "; serving would have refused %d of its rows, so take labels from times at which its feeds were current, or import their history"
+                          .formatted(refused.cardinality()),
                   unknown.isEmpty()
                       ? ""
                       : "; no table knows %d others, so check the keys"

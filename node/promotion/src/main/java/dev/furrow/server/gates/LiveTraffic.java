@@ -189,7 +189,9 @@ final class LiveTraffic {
       case Blame.Scored _ -> {
         answers.add(
             new Answer(
-                request.entity().hash(), ours, theirs == null ? Double.NaN : theirs.score()));
+                request.entity().hash(),
+                ours,
+                theirs == null || theirs.lag() != null ? Double.NaN : theirs.score()));
         roomForFeatures -= ours.features() == null ? 0 : 1;
       }
       case Blame.Failed(String error) -> errors.add(error);

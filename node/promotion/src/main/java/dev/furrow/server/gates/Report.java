@@ -18,6 +18,9 @@ final class Report {
   private static final int SHOWN_DIGITS = 4;
   private static final int DOUBLE_DIGITS = 17;
 
+  /** Above the error of a measure's arithmetic, and below what one row of a holdout can change. */
+  private static final double ROUNDING = 1e-12;
+
   private final String check;
   private final List<String> failures = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
@@ -51,15 +54,20 @@ final class Report {
 
   /** Fails if the value is over the limit, or is not a number. No limit means no check. */
   void atMost(String what, double value, String limitName, @Nullable Double limit) {
-    if (limit != null && !(value <= limit)) {
+    if (limit != null && !(value <= limit + roundingAt(limit))) {
       failBeyond(what, value, "over the " + limitName, limit);
     }
   }
 
   void atLeast(String what, double value, String limitName, @Nullable Double limit) {
-    if (limit != null && !(value >= limit)) {
+    if (limit != null && !(value >= limit - roundingAt(limit))) {
       failBeyond(what, value, "under the " + limitName, limit);
     }
+  }
+
+  /** A measure that is exactly at its limit, such as 60% over 75%, can be computed just past it. */
+  private static double roundingAt(double limit) {
+    return ROUNDING * Math.max(1, Math.abs(limit));
   }
 
   /** With as many digits as it takes to tell the two apart. */

@@ -23,7 +23,7 @@ final class ShadowCheck {
     if (leftOut.total() > 0) {
       report.metric("left_out", leftOut.total());
       report.note(
-          "%d requests were left out, since another version would have done no better (most often, %s)"
+          "%d requests were left out, since they say nothing of this version (most often, %s)"
               .formatted(leftOut.total(), leftOut.commonest()));
     }
     int all = traffic.counted();

@@ -3,6 +3,7 @@ package dev.furrow.server.gates;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.models.Model;
 import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.models.ModelVersion;
 import dev.furrow.catalog.models.Staleness;
@@ -33,7 +34,6 @@ import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Ticket;
-import dev.furrow.server.serving.DraftViews;
 import dev.furrow.server.serving.Evaluators;
 import dev.furrow.server.serving.Gatherer;
 import dev.furrow.server.serving.Interruptions;
@@ -43,6 +43,7 @@ import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -120,27 +121,33 @@ public final class ShadowReplay {
       Ticket ticket) {
     RequestTrial[] trials = new RequestTrial[requests.size()];
     Plan plan = Plan.compile(timeline.catalog(), version.spec());
-    List<Integer> sound = new ArrayList<>();
+    Model model = timeline.catalog().model(version.spec().name());
+    Map<Long, List<Integer>> soundByTolerance = new HashMap<>();
     for (int i = 0; i < trials.length; i++) {
       try {
         Decision request = requests.get(i);
         askOf(request).requireKeys(plan);
         var _ = Inputs.parse(plan, request.inputs(), request.floatTypes(), /* isReplay= */ false);
-        sound.add(i);
+        soundByTolerance
+            .computeIfAbsent(model.toleratedLag(version, request.asOf()), _ -> new ArrayList<>())
+            .add(i);
       } catch (FurrowException e) {
         trials[i] = RequestTrial.failed(e, null);
       }
     }
     int most = Math.min(GATHERED_AT_ONCE, Gatherer.maxRows(plan));
-    for (int from = 0; from < sound.size(); from += most) {
-      List<Integer> some = sound.subList(from, Math.min(sound.size(), from + most));
-      replay(
-          version,
-          gather(plan, requests, some, withFeatures, snapshot, ticket),
-          snapshot,
-          ticket,
-          trials);
-    }
+    soundByTolerance.forEach(
+        (tolerated, sound) -> {
+          for (int from = 0; from < sound.size(); from += most) {
+            List<Integer> some = sound.subList(from, Math.min(sound.size(), from + most));
+            replay(
+                version,
+                gather(plan, tolerated, requests, some, withFeatures, snapshot, ticket),
+                snapshot,
+                ticket,
+                trials);
+          }
+        });
     return List.of(trials);
   }
 
@@ -151,14 +158,15 @@ public final class ShadowReplay {
   /** Like the rest of a trial, the parts are read twice, and the faster counts. */
   private List<Asked> gather(
       Plan plan,
+      long tolerated,
       List<Decision> requests,
       List<Integer> some,
       int withFeatures,
       long snapshot,
       Ticket ticket) {
     List<Gatherer.Ask> asks = some.stream().map(requests::get).map(ShadowReplay::askOf).toList();
-    List<Others> first = gatherer.forTraining(plan, asks, snapshot, DraftViews.NONE, ticket);
-    List<Others> second = gatherer.forTraining(plan, asks, snapshot, DraftViews.NONE, ticket);
+    List<Others> first = gatherer.forTrial(plan, asks, snapshot, tolerated, ticket);
+    List<Others> second = gatherer.forTrial(plan, asks, snapshot, tolerated, ticket);
     List<Asked> gathered = new ArrayList<>();
     for (int i = 0; i < some.size(); i++) {
       Decision request = requests.get(some.get(i));
@@ -300,9 +308,11 @@ public final class ShadowReplay {
 
   private @Nullable FurrowException excessLag(
       ShardStore store, Feeds.Lag own, Asked asked, Order order) {
-    Feeds.Lag lag = own.worse(asked.others().lag());
     long tolerated =
         timeline.catalog().model(order.model()).toleratedLag(versionOf(order), asked.time());
+    Feeds.Lag lag =
+        Interruptions.judge(timeline.catalog(), store, asked.entity(), asked.time(), own, tolerated)
+            .worse(asked.others().lag());
     if (!Staleness.isTooStale(lag.micros(), tolerated)) {
       return null;
     }
@@ -312,10 +322,7 @@ public final class ShadowReplay {
                 lag.table().isEmpty() ? "the cluster's time" : lag.table(),
                 Durations.formatMicros(tolerated));
     FurrowException stale = FurrowException.stale(LagCause.FEED, text);
-    return Interruptions.explain(
-            timeline.catalog(), store, asked.entity(), asked.time(), lag, tolerated)
-        ? Interruptions.blamedIn(stale)
-        : stale;
+    return lag.isExcused() ? Interruptions.blamedIn(stale) : stale;
   }
 
   private ModelVersion versionOf(Order order) {

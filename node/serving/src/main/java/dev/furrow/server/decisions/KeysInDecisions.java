@@ -1,8 +1,7 @@
 package dev.furrow.server.decisions;
 
-import dev.furrow.catalog.legacy.QuotedValues;
-import java.util.Objects;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.legacy.QuotedValues;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedKeys;
@@ -13,6 +12,7 @@ import dev.furrow.core.Times;
 import dev.furrow.store.RowVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -30,10 +30,7 @@ public record KeysInDecisions(ErasedKeys keys, ErasureOrder order, long through)
 
   /** The fields that can have some. */
   public static final List<Integer> FIELDS =
-      List.of(
-          Decision.TABLE.indexOf("inputs"),
-          Decision.TABLE.indexOf("entities"),
-REFUSAL);
+      List.of(Decision.TABLE.indexOf("inputs"), Decision.TABLE.indexOf("entities"), REFUSAL);
 
   public static KeysInDecisions of(Catalog catalog) {
     boolean applies = catalog.cluster().level().isAtLeast(Level.V0_6);

@@ -34,6 +34,7 @@ public final class Feeds {
    * @param streamMicros by how much
    * @param otherPartition the lag of another partition than the entity's. It marks an answer, but
    *     is no part of its lag.
+   * @param isExcused whether the table is so far behind only because the cluster was interrupted
    */
   public record Lag(
       String table,
@@ -42,12 +43,27 @@ public final class Feeds {
       long missedLoad,
       String stream,
       long streamMicros,
-      long otherPartition) {
+      long otherPartition,
+      boolean isExcused) {
     public static final Lag NONE = new Lag("", 0, false, 0);
 
     private static final int CLOCKS_LEAPT = 1;
     private static final int HAS_STREAM = 2;
     private static final int HAS_OTHER_PARTITION = 4;
+
+    /** It adds no bytes, so earlier releases overlook it. */
+    private static final int EXCUSED = 8;
+
+    public Lag(
+        String table,
+        long micros,
+        boolean clocksLeapt,
+        long missedLoad,
+        String stream,
+        long streamMicros,
+        long otherPartition) {
+      this(table, micros, clocksLeapt, missedLoad, stream, streamMicros, otherPartition, false);
+    }
 
     private Lag(String table, long micros, boolean clocksLeapt, long missedLoad) {
       this(table, micros, clocksLeapt, missedLoad, "", 0, 0);
@@ -55,6 +71,11 @@ public final class Feeds {
 
     private static Lag ofOtherPartition(long lag) {
       return new Lag("", 0, false, 0, "", 0, lag);
+    }
+
+    public Lag excused() {
+      return new Lag(
+          table, micros, clocksLeapt, missedLoad, stream, streamMicros, otherPartition, true);
     }
 
     /** The lag that marks an answer but refuses none. */
@@ -88,7 +109,8 @@ public final class Feeds {
           Math.max(missedLoad, other.missedLoad),
           slowest.stream,
           slowest.streamMicros,
-          Math.max(otherPartition, other.otherPartition));
+          Math.max(otherPartition, other.otherPartition),
+          worst.isExcused);
     }
 
     /** Without what a stream may yet change of earlier times. */
@@ -101,7 +123,8 @@ public final class Feeds {
           Math.max(0, missedLoad - ago),
           "",
           0,
-          Math.max(0, otherPartition - ago));
+          Math.max(0, otherPartition - ago),
+          isExcused);
     }
 
     /**
@@ -109,7 +132,15 @@ public final class Feeds {
      * has yet to deliver may be late rows, corrections and deletions of any time.
      */
     public Lag ago(long ago) {
-      return new Lag(stream, streamMicros, false, 0, stream, streamMicros, otherPartition)
+      return new Lag(
+              stream,
+              streamMicros,
+              false,
+              0,
+              stream,
+              streamMicros,
+              otherPartition,
+              isExcused && stream.equals(table))
           .worse(less(ago));
     }
 
@@ -123,7 +154,8 @@ public final class Feeds {
       int flags =
           (clocksLeapt ? CLOCKS_LEAPT : 0)
               | (streamMicros > 0 ? HAS_STREAM : 0)
-              | (otherPartition > 0 ? HAS_OTHER_PARTITION : 0);
+              | (otherPartition > 0 ? HAS_OTHER_PARTITION : 0)
+              | (isExcused ? EXCUSED : 0);
       out.string(table).varint(micros).int8(flags).varint(missedLoad);
       if (otherPartition > 0) {
         out.varint(otherPartition);
@@ -140,10 +172,16 @@ public final class Feeds {
       long missedLoad = in.varint();
       boolean clocksLeapt = (flags & CLOCKS_LEAPT) != 0;
       long otherPartition = (flags & HAS_OTHER_PARTITION) == 0 ? 0 : in.varint();
-      return (flags & HAS_STREAM) == 0
-          ? new Lag(table, micros, clocksLeapt, missedLoad, "", 0, otherPartition)
-          : new Lag(
-              table, micros, clocksLeapt, missedLoad, in.string(), in.varint(), otherPartition);
+      boolean hasStream = (flags & HAS_STREAM) != 0;
+      return new Lag(
+          table,
+          micros,
+          clocksLeapt,
+          missedLoad,
+          hasStream ? in.string() : "",
+          hasStream ? in.varint() : 0,
+          otherPartition,
+          (flags & EXCUSED) != 0);
     }
   }
 

@@ -157,8 +157,7 @@ public final class Gatherer {
   }
 
   private static Order rationed(Plan plan, Order order) {
-    long share = SHORT_TEXT_BYTES / Math.max(1, plan.parts().size());
-    return new Order(order.kind(), order.instant(), share, order.draft(), order.toleratedLag());
+    return order.allowing(SHORT_TEXT_BYTES / Math.max(1, plan.parts().size()));
   }
 
   /** It waits for room, since one lookup alone makes more requests at once than fit. */
@@ -233,27 +232,26 @@ public final class Gatherer {
   /** Waits for each row's parts, as serving saw them or would have. */
   public List<Others> forTraining(
       Plan plan, List<Ask> rows, long snapshot, DraftViews draft, Ticket ticket) {
-    return inBulk(Kind.TRAINING, plan, rows, snapshot, draft, ticket);
+    return inBulk(new Order(Kind.TRAINING, snapshot, 0, draft), plan, rows, ticket);
+  }
+
+  /** The same at one snapshot, with a verdict on any lag beyond a tolerance. */
+  public List<Others> forTrial(
+      Plan plan, List<Ask> rows, long snapshot, long toleratedLag, Ticket ticket) {
+    return inBulk(new Order(Kind.TRAINING, snapshot).tolerating(toleratedLag), plan, rows, ticket);
   }
 
   /** Waits for each row's parts, as a read has them. */
   public List<Others> forScoreSet(Plan plan, List<Ask> rows, long asOf, Ticket ticket) {
-    return inBulk(Kind.SCORE_SET, plan, rows, asOf, DraftViews.NONE, ticket);
+    return inBulk(new Order(Kind.SCORE_SET, asOf), plan, rows, ticket);
   }
 
-  private List<Others> inBulk(
-      Kind kind, Plan plan, List<Ask> rows, long snapshot, DraftViews draft, Ticket ticket) {
+  private List<Others> inBulk(Order order, Plan plan, List<Ask> rows, Ticket ticket) {
     long values = Math.max(1, (long) rows.size() * plan.gatheredCount());
     Ticket call = ticket.forAttempt();
     try {
       return Futures.await(
-          gatherAll(
-              plan,
-              _ -> true,
-              rows,
-              new Order(kind, snapshot, MAX_BYTES / values, draft),
-              call,
-              false));
+          gatherAll(plan, _ -> true, rows, order.allowing(MAX_BYTES / values), call, false));
     } finally {
       call.cancel(); // Once one shard has refused, the others work for nobody.
     }
@@ -333,8 +331,8 @@ public final class Gatherer {
   private static Column follow(PlanPart part, PlanPart.Link link, Column links, Column column) {
     for (int row = 0; row < links.answers().length; row++) {
       byte[] values = links.answers()[row].values();
-      if (Gathered.isGone(values)) {
-        column.answers()[row] = Answer.GONE;
+      if (Gathered.hasFailed(values)) {
+        column.answers()[row] = links.answers()[row];
         continue;
       }
       column.keys()[row] = Gathered.keyOf(link, values);
@@ -408,12 +406,15 @@ public final class Gatherer {
 
   private static Answer pick(PlanPart part, List<Answer> byCalendar) {
     List<byte[]> values = byCalendar.stream().map(Answer::values).toList();
-    return values.stream().anyMatch(Gathered::isGone)
-        ? Answer.GONE
-        : new Answer(
-            Gathered.pick(part, values),
-            byCalendar.stream().map(Answer::lag).reduce(Feeds.Lag::worse).orElseThrow(),
-            byCalendar.stream().distinct().mapToLong(Answer::nanos).sum());
+    for (Answer answer : byCalendar) {
+      if (Gathered.hasFailed(answer.values())) {
+        return answer;
+      }
+    }
+    return new Answer(
+        Gathered.pick(part, values),
+        byCalendar.stream().map(Answer::lag).reduce(Feeds.Lag::worse).orElseThrow(),
+        byCalendar.stream().distinct().mapToLong(Answer::nanos).sum());
   }
 
   private CompletableFuture<Column> readOnlyRow(

@@ -3,6 +3,7 @@ package dev.furrow.server.serving;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Restores;
 import dev.furrow.catalog.ShardStall;
+import dev.furrow.catalog.models.Staleness;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
@@ -36,21 +37,27 @@ public final class Interruptions {
 
   private Interruptions() {}
 
-  /** Whether they are why an entity's feed lagged by more than is tolerated at {@code asOf}. */
-  public static boolean explain(
+  /**
+   * An entity's lag, excused if they are why it was more than is tolerated at {@code asOf}. Only a
+   * copy of that entity's shard can tell.
+   */
+  public static Feeds.Lag judge(
       Catalog catalog,
       WatermarkHistory store,
       EntityKey entity,
       long asOf,
       Feeds.Lag lag,
       long tolerated) {
-    return catalog.findTable(lag.table()) instanceof Table table
-        && explain(
-            recorded(interruptionsOf(catalog, table, entity, asOf), catalog.restores()),
-            time -> Watermarks.of(catalog, table, store, entity, time),
-            asOf,
-            lag.micros(),
-            tolerated);
+    boolean isExcused =
+        Staleness.isTooStale(lag.micros(), tolerated)
+            && catalog.findTable(lag.table()) instanceof Table table
+            && explain(
+                recorded(interruptionsOf(catalog, table, entity, asOf), catalog.restores()),
+                time -> Watermarks.of(catalog, table, store, entity, time),
+                asOf,
+                lag.micros(),
+                tolerated);
+    return isExcused ? lag.excused() : lag;
   }
 
   /** The outages, and the stalls that held up this entity's rows. In the order of their ends. */

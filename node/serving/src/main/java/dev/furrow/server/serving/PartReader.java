@@ -57,7 +57,8 @@ final class PartReader {
    * @param allowance in bulk, the bytes that values may take on average; otherwise those that one
    *     part's texts may take, or 0 for as many as a request's
    * @param toleratedLag a part whose stream is further behind is not computed, and its values are
-   *     missing. The caller must refuse for the answer's lag.
+   *     missing. The caller must refuse for the answer's lag. In bulk it is computed all the same.
+   *     Either way, such a lag says whether it is {@linkplain Interruptions excused}.
    */
   record Order(Kind kind, long instant, long allowance, DraftViews draft, long toleratedLag) {
     Order(Kind kind, long instant, long allowance, DraftViews draft) {
@@ -70,6 +71,10 @@ final class PartReader {
 
     Order tolerating(long lag) {
       return new Order(kind, instant, allowance, draft, lag);
+    }
+
+    Order allowing(long bytes) {
+      return new Order(kind, instant, bytes, draft, toleratedLag);
     }
 
     boolean isRefusedFor(Feeds.Lag lag) {
@@ -242,7 +247,12 @@ final class PartReader {
     Catalog catalog = timeline.catalog();
     Feeds.Lag lag =
         order.kind() == Kind.SCORE
-            ? part.feeds().lag(catalog, store, lookup.key(), lookup.asOf())
+            ? judged(
+                part.feeds().lag(catalog, store, lookup.key(), lookup.asOf()),
+                catalog,
+                store,
+                order,
+                lookup)
             : null;
     if (lag != null && order.isRefusedFor(lag)) {
       return CompletableFuture.completedFuture(new Answer(new byte[0], lag, 0));
@@ -255,6 +265,12 @@ final class PartReader {
                 part.plan(), catalog, store, lookup.key(), lookup.eventTime(), lookup.asOf()),
         evaluator -> evaluate(evaluator, catalog, part, store, order, lookup, lag, null),
         order.kind() == Kind.SCORE ? () -> List.of(digest, lookup.key()) : null);
+  }
+
+  private static Feeds.Lag judged(
+      Feeds.Lag lag, Catalog catalog, ShardStore store, Order order, Lookup lookup) {
+    return Interruptions.judge(
+        catalog, store, lookup.key(), lookup.asOf(), lag, order.toleratedLag());
   }
 
   private static List<Answer> decode(byte[] body) {
@@ -287,8 +303,8 @@ final class PartReader {
   private CompletableFuture<byte[]> answerPromptly(
       int shard, ShardStore store, byte[] body, Ticket ticket) {
     Call call = new Call(store, body);
-    Lookup lookup = call.nextLookup();
-    Order order = call.in.remaining() > 0 ? call.order.tolerating(call.in.varint()) : call.order;
+    Lookup lookup = call.lookups.getFirst();
+    Order order = call.order;
     boolean hasSpec = !PlanPart.isDigest(call.specOrDigest);
     String digest = hasSpec ? PlanPart.digestOf(call.specOrDigest) : call.specOrDigest;
     FedPlan known = plans.getIfPresent(digest);
@@ -315,16 +331,17 @@ final class PartReader {
             compiled ->
                 threads
                     .runInSlices(
-                        ticket, call.count, _ -> call.answerNext(compiled, evaluators.ofWorker()))
+                        ticket,
+                        call.lookups.size(),
+                        i -> call.answer(i, compiled, evaluators.ofWorker()))
                     .thenApply(_ -> call.out.toArray()));
   }
 
   /** Another node's lookups, and their answers so far. Only bulk work has more than one. */
   private final class Call {
-    final int count;
+    final List<Lookup> lookups = new ArrayList<>();
     final Bytes.Writer out = new Bytes.Writer();
     private final ShardStore store;
-    private final Bytes.Reader in;
     private final String specOrDigest;
     private final Order order;
     private Catalog catalog = timeline.catalog();
@@ -333,13 +350,15 @@ final class PartReader {
 
     Call(ShardStore store, byte[] body) {
       this.store = store;
-      in = new Bytes.Reader(body);
+      Bytes.Reader in = new Bytes.Reader(body);
       specOrDigest = in.string();
-      order =
+      Order asked =
           new Order(
               Kind.valueOf(in.string()), in.int64(), in.varint(), DraftViews.decode(in.sized()));
-
-      count = in.count();
+      for (int left = in.count(); left > 0; left--) {
+        lookups.add(new Lookup(EntityKey.ofCanonical(in.sized()), in.int64(), in.int64()));
+      }
+      order = in.remaining() > 0 ? asked.tolerating(in.varint()) : asked;
       // The node that asks may have seen the instant, and not yet heard that it was lost.
       Instants.requireAnswerable(timeline, order.instant());
     }
@@ -350,28 +369,31 @@ final class PartReader {
       return compile(catalog, specOrDigest, order.draft());
     }
 
-    Lookup nextLookup() {
-      return new Lookup(EntityKey.ofCanonical(in.sized()), in.int64(), in.int64());
-    }
-
     Bytes.Writer write(Answer answer) {
       answer.lag().writeTo(out.sized(answer.values()));
       return out.varint(answer.nanos());
     }
 
-    void answerNext(FedPlan compiled, Evaluator evaluator) {
+    void answer(int index, FedPlan compiled, Evaluator evaluator) {
       sweep = sweep == null ? new Sweep() : sweep;
       Answer answer;
       try {
-        answer = evaluate(evaluator, catalog, compiled, store, order, nextLookup(), null, sweep);
+        answer =
+            evaluate(evaluator, catalog, compiled, store, order, lookups.get(index), null, sweep);
       } catch (FurrowException e) {
-        e.rethrowUnless(ErrorCode.GONE);
-        answer = Answer.GONE;
+        if (e.code() == ErrorCode.GONE) {
+          answer = Answer.GONE;
+        } else if (Refusals.isOfOneRow(e) && catalog.cluster().level().isAtLeast(Level.V0_7)) {
+          answer = new Answer(Gathered.refused(e), Feeds.Lag.NONE, 0);
+        } else {
+          throw e;
+        }
       }
       write(answer);
       valueBytes += answer.values().length;
       if (order.kind().isBulk()
-          && valueBytes > order.allowance() * count * compiled.plan().size() + SPARE_BYTES) {
+          && valueBytes
+              > order.allowance() * lookups.size() * compiled.plan().size() + SPARE_BYTES) {
         throw new FurrowException(
             ErrorCode.TOO_LARGE,
             "these labels' texts are too long for one call; send fewer at a time");
@@ -417,7 +439,12 @@ final class PartReader {
               knownLag != null ? knownLag : part.feeds().lag(catalog, store, key, asOf);
           case REPLAY, SCORE_SET -> part.feeds().replayedLag(catalog, store, key, asOf);
           case TRAINING ->
-              part.feeds().ofTrainingRow(evaluator, catalog, store, key, asOf, order.instant());
+              judged(
+                  part.feeds().ofTrainingRow(evaluator, catalog, store, key, asOf, order.instant()),
+                  catalog,
+                  store,
+                  order,
+                  lookup);
         };
     byte[] encoded = Gathered.encode(values);
     if (order.isRationed()

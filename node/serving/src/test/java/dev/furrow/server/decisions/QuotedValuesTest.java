@@ -39,19 +39,30 @@ class QuotedValuesTest {
         audit.detail(),
         audit.reason(),
         new AliasMove(
-                "m", "champion", AliasMove.Kind.ROLLBACK, 1, 2, 1, "ann", stored, false, List.of(), null)
+                "m",
+                "champion",
+                AliasMove.Kind.ROLLBACK,
+                1,
+                2,
+                1,
+                "ann",
+                stored,
+                false,
+                List.of(),
+                null)
             .reason(),
         new MonitorResult("shadow", 1, false, 1, Map.of(), stored, null, 1, null).evidence(),
         new GateResult(
-                "m", 1, "d", "shadow", null, 1, 0, false, "ann", "cards", stored, Map.of(), List.of(),
-                null, null, Map.of(), 1, 2, null)
+                "m", 1, "d", "shadow", null, 1, 0, false, "ann", "cards", stored, Map.of(),
+                List.of(), null, null, Map.of(), 1, 2, null)
             .evidence(),
         refusalOfDecision(stored));
   }
 
   private static String refusalOfDecision(String stored) {
     int refusal = Decision.TABLE.indexOf("refusal");
-    List<Object> values = new ArrayList<>(Collections.nCopies(Decision.TABLE.fields().size(), null));
+    List<Object> values =
+        new ArrayList<>(Collections.nCopies(Decision.TABLE.fields().size(), null));
     values.set(refusal, stored);
     RowVersion row =
         new RowVersion(EntityKey.of(1), 1, 1L, 1, 0, false, RowVersion.Standing.CURRENT, values);

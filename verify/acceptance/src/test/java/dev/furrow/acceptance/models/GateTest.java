@@ -236,15 +236,17 @@ class GateTest {
   }
 
   @Test
-  void aLaggingVersionPassesItsChecksButIsNotCurrent() {
+  void aLaggingVersionIsNotMeasuredOnLiveRequestsAndIsNotCurrent() {
     owner.client().heartbeat("logins", Times.wallClock() - 20 * Times.MINUTE);
     int version = goodWith("visits@v1:logins", 0);
 
-    assertThat(failures(version)).isEmpty();
+    assertThat(failures(version))
+        .containsOnlyKeys("drift", "null_rate", "shadow")
+        .allSatisfy(
+            (_, why) -> assertThat(why).contains("can't be measured", "logins was over 5s"));
     assertThat(objections(version))
-        .singleElement()
-        .asString()
-        .startsWith("logins is not current: its stream lags by 20m");
+        .hasSize(4)
+        .anyMatch(reason -> reason.startsWith("logins is not current: its stream lags by 20m"));
   }
 
   @Test
