@@ -1,6 +1,7 @@
 package dev.furrow.core.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.furrow.core.Entities;
 import dev.furrow.core.FurrowException;
@@ -26,6 +27,7 @@ public final class Cell {
   private final Converter converter;
   private byte[] scratch = new byte[32];
   private @Nullable Runnable onErased;
+  private @Nullable SharedColumn shared;
 
   /** Set where a table uses one column twice, say as its entity and its id. */
   private final @Nullable Cell twin;
@@ -70,8 +72,31 @@ public final class Cell {
     onErased = action;
   }
 
-  Cell named(String other) {
-    return new Cell(other, converter, twin);
+  /** The same column under another name. From then on, a row's names must agree on its value. */
+  Cell named(String other, SharedColumn column) {
+    Cell alias = new Cell(other, converter, twin);
+    alias.shared = column;
+    shared = column;
+    return alias;
+  }
+
+  public boolean hasOtherName() {
+    return shared != null;
+  }
+
+  /** For a default, which counts only if the row has no value under another name. */
+  public void unlessGiven(Runnable fill) {
+    requireNonNull(shared).fallBackOn(fill);
+  }
+
+  private @Nullable Object heldValue() {
+    return shared == null ? null : shared.value();
+  }
+
+  private void requireStill(@Nullable Object held) {
+    if (held != null && !held.equals(heldValue())) {
+      throw refusal(requireNonNull(shared).disagreement());
+    }
   }
 
   /** Blank text is a null, except in a string field. */
@@ -86,6 +111,7 @@ public final class Cell {
 
   /** Valid UTF-8, which must not change until the row has been used. */
   public void utf8(byte[] text, int offset, int length) {
+    Object held = heldValue();
     try {
       converter.text(text, offset, length);
     } catch (FurrowException e) {
@@ -94,6 +120,7 @@ public final class Cell {
       }
       onErased.run();
     }
+    requireStill(held);
     if (twin != null) {
       twin.utf8(text, offset, length);
     }
@@ -106,22 +133,26 @@ public final class Cell {
   }
 
   void numeral(byte[] text, int offset, int length) {
+    Object held = heldValue();
     try {
       converter.numeral(text, offset, length);
     } catch (FurrowException e) {
       throw refusal(e.getMessage());
     }
+    requireStill(held);
     if (twin != null) {
       twin.numeral(text, offset, length);
     }
   }
 
   public void number(long value) {
+    Object held = heldValue();
     try {
       converter.whole(value);
     } catch (FurrowException e) {
       throw refusal(e.getMessage());
     }
+    requireStill(held);
     if (twin != null) {
       twin.number(value);
     }
@@ -225,6 +256,7 @@ public final class Cell {
   }
 
   private void give(Consumer<Converter> value) {
+    Object held = heldValue();
     try {
       for (Cell cell = this; cell != null; cell = cell.twin) {
         value.accept(cell.converter);
@@ -232,6 +264,7 @@ public final class Cell {
     } catch (FurrowException e) {
       throw refusal(e.getMessage());
     }
+    requireStill(held);
   }
 
   /** An error that shows a value, shortened and safe to print. */

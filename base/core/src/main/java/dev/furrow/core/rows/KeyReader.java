@@ -28,6 +28,10 @@ final class KeyReader {
     return new Converter.Key(parts[part], EntityKey.MAX_BYTES, given, part);
   }
 
+  @Nullable String textOf(int part) {
+    return given[part] ? parts[part].toString() : null;
+  }
+
   void begin() {
     Arrays.fill(given, false);
   }

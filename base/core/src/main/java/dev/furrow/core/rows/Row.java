@@ -35,6 +35,11 @@ public final class Row {
     void set(byte[] source) {
       set(source, 0, source.length);
     }
+
+    @Override
+    public String toString() {
+      return new String(bytes, offset, length, UTF_8);
+    }
   }
 
   final Text entity = new Text();

@@ -1,5 +1,6 @@
 package dev.furrow.core.rows;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.core.EntityKey;
@@ -73,6 +74,9 @@ public final class RowReader {
 
   /** The aliases of columns that have a path, which are paths too. */
   private final Set<String> pathAliases = new HashSet<>();
+
+  /** The columns that have aliases, by their own names. */
+  private final Map<String, SharedColumn> shared = new LinkedHashMap<>();
 
   private final boolean mayHaveTooMuchText;
   private boolean deletedUpstream;
@@ -281,12 +285,32 @@ public final class RowReader {
   /** Reads a column under another name too, unless that is a column's own. */
   public void alias(String name, String column) {
     Cell cell = cells.get(column);
-    if (cell != null && cells.putIfAbsent(name, cell.named(name)) == null) {
+    if (cell != null && !cells.containsKey(name)) {
+      shared.computeIfAbsent(column, own -> new SharedColumn(own, valueOf(cell)));
+      cells.put(name, cell.named(name, requireNonNull(shared.get(column))));
       fieldsByName.put(name, fieldOf(cell));
       if (schema.paths() != null && schema.paths().containsKey(column)) {
         pathAliases.add(name);
       }
     }
+  }
+
+  /** Always null for the marks of deletions, which have a rule of their own. */
+  private Supplier<@Nullable Object> valueOf(Cell cell) {
+    int part = schema.keyColumns().indexOf(cell.name());
+    int field = fieldOf(cell);
+    if (part >= 0) {
+      return () -> key.textOf(part);
+    }
+    if (field >= 0) {
+      return schema.fields().get(field).type().equals(FieldType.STRING)
+          ? () -> row.present[field] ? row.texts[field].toString() : null
+          : () -> row.present[field] ? row.values[field] : null;
+    }
+    if (cell.holdsTime()) {
+      return () -> row.eventTime == Times.NEVER ? null : row.eventTime;
+    }
+    return () -> cell.holdsKey() && row.textId.length > 0 ? row.textId.toString() : null;
   }
 
   /** Where a record has each cell. */
@@ -398,6 +422,9 @@ public final class RowReader {
   }
 
   public void begin() {
+    if (!shared.isEmpty()) {
+      shared.values().forEach(SharedColumn::begin);
+    }
     withoutCentury = null;
     key.begin();
     row.clear().time(isTimed ? Times.NEVER : 0);
@@ -441,6 +468,9 @@ public final class RowReader {
 
   /** The row, which is valid until the next {@link #begin()}. */
   public Row finish() {
+    if (!shared.isEmpty()) {
+      shared.values().forEach(SharedColumn::finish);
+    }
     if (scope == Scope.FLAGS) {
       return row;
     }

@@ -22,11 +22,29 @@ final class ProtobufValues {
 
   private ProtobufValues() {}
 
-  /** Null if it is unset. No default stands in for a key, an id or a time. */
+  /** Null if it is unset. A default yields to what is written under the column's other name. */
   static @Nullable Object forCell(Cell cell, WireMessage message, FieldDescriptor field) {
     Object value = message.get(field);
-    if (!(cell.holdsKey() || cell.holdsTime()) || message.has(field)) {
+    if (message.has(field)) {
       return value;
+    }
+    if (!cell.hasOtherName()) {
+      return unwritten(cell, field, value);
+    }
+    cell.unlessGiven(
+        () -> {
+          if (unwritten(cell, field, value) instanceof Object byDefault) {
+            into(cell, field).accept(byDefault);
+          }
+        });
+    return null;
+  }
+
+  /** No default stands in for a key, an id or a time. */
+  private static @Nullable Object unwritten(
+      Cell cell, FieldDescriptor field, @Nullable Object byDefault) {
+    if (!(cell.holdsKey() || cell.holdsTime())) {
+      return byDefault;
     }
     // As a null, a real key of 0 would be lost to `skip_without_key`.
     if (cell.holdsKey() && !field.hasPresence() && field.getType() != FieldDescriptor.Type.STRING) {

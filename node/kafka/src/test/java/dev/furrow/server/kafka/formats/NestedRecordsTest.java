@@ -1,5 +1,7 @@
 package dev.furrow.server.kafka.formats;
 
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -183,6 +185,73 @@ class NestedRecordsTest {
       assertThatThrownBy(() -> protobuf("v: long", proto2, lacking))
           .hasMessageContaining("is required");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"int64 v = 4; int64 w = 5;", "int64 w = 5; int64 v = 4;"})
+  void aWrittenFieldBeatsTheDefaultOfItsOtherName(String fields) throws IOException {
+    registry.put(
+        "/schemas/ids/0",
+        """
+        syntax = "proto3";
+        message Auth { Card card = 1; int64 id = 2; string at = 3; %s int64 holder = 6; }
+        message Card { int64 id = 1; }
+        """
+            .formatted(fields));
+    TableSchema table = table("v: long");
+    ProtobufRows rows = new ProtobufRows(renaming(table), registry.client);
+
+    assertThat(read(rows, table, new byte[1], auth(4, 9_000))).isEqualTo("7: 9000");
+    assertThat(read(rows, table, new byte[1], auth(5, 100))).isEqualTo("7: 100");
+    assertThat(read(rows, table, new byte[1], auth(4, 3, 5, 3))).isEqualTo("7: 3");
+    assertThat(read(rows, table, new byte[1], auth())).isEqualTo("7: 0");
+    byte[] newKey = message(1, message(), 2, 1, 3, AT, 6, 8);
+    assertThat(read(rows, table, new byte[1], newKey)).isEqualTo("8: 0");
+    for (byte[] torn : List.of(auth(4, 9_000, 5, 1), auth(6, 8))) {
+      assertThatThrownBy(() -> read(rows, table, new byte[1], torn))
+          .hasMessageContaining("under its other name");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          long   | 'v': 9000, 'w': 0            |
+          long   | 'w': 0, 'v': 9000            |
+          string | 'v': 12, 'w': 13             |
+          double | 'v': 0.5, 'w': 0.25          |
+          long   | 'v': 1, 'holder': 0          |
+          long   | 'v': 1, 'serial': 2          |
+          long   | 'v': 1, 'when': 1800000000000 |
+          long   | 'v': 9000, 'w': null         | 7: 9000
+          long   | 'v': null, 'w': 9000         | 7: 9000
+          long   | 'v': 9000, 'w': '9000', 'holder': 7, 'serial': 1 | 7: 9000
+          """)
+  void twoNamesOfAColumnMustAgree(String type, String members, @Nullable String meant) {
+    TableSchema table = table("v: " + type);
+    JsonRows rows = new JsonRows(renaming(table));
+    byte[] record =
+        "{'card': {'id': 7}, 'id': 1, 'at': '%s', %s}"
+            .formatted(AT, members)
+            .replace('\'', '"')
+            .getBytes(StandardCharsets.UTF_8);
+
+    if (meant == null) {
+      assertThatThrownBy(() -> rows.readOne(record, 0, record.length))
+          .hasMessageContaining("under its other name");
+    } else {
+      assertThat(show(table, rows.readOne(record, 0, record.length), rows.named()))
+          .isEqualTo(meant);
+    }
+  }
+
+  private static RowReader renaming(TableSchema table) {
+    RowReader reader = new RowReader(table);
+    Map.of("w", "v", "holder", "card_id", "serial", "id", "when", "at").forEach(reader::alias);
+    return reader;
   }
 
   private String keyed(String keyType, String idType, byte[] record) {
