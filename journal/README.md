@@ -681,3 +681,5 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1663](bugs/1663-measure-at-its-limit-fails.md) | A measure that was exactly at its limit failed |
 | [1664](bugs/1664-old-batch-view-is-promoted.md) | A view whose last load was 400 days old was promoted |
 | [1665](bugs/1665-model-error-shows-a-value.md) | A model's error showed a restricted value to every token |
+| [1860](bugs/1860-two-names-of-a-field.md) | Under `renamed`, a record with both names kept whichever came last |
+| [1861](bugs/1861-spark-misses-columns.md) | Spark's writer missed a collated `DELETE`, and a field that was added during its shuffle |

@@ -6,8 +6,6 @@ import dev.furrow.client.Request;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
-import dev.furrow.core.rows.Omissible;
-import dev.furrow.core.rows.TableSchema;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.spark.sql.connector.distributions.Distribution;
@@ -39,8 +37,6 @@ final class LoadWrite implements RequiresDistributionAndOrdering, BatchWrite {
   private final Settings settings;
   private final LoadRequest request;
   private final StructType columns;
-  private final byte[] schema;
-  private final byte[] omissible;
   private final List<NamedReference> identity;
   private long loadId;
 
@@ -48,26 +44,21 @@ final class LoadWrite implements RequiresDistributionAndOrdering, BatchWrite {
     this.settings = settings;
     this.columns = columns;
     request = settings.load();
-    JsonNode table;
     try (FurrowClient client = settings.connect()) {
-      table = client.get("/v1/tables/" + Request.escape(settings.target()));
+      // Fails here, before any task runs, if the columns don't fit.
+      identity =
+          tasks(client).converter().identityColumns().stream()
+              .map(name -> Expressions.column("`" + name.replace("`", "``") + "`"))
+              .toList();
     }
-    schema = Json.bytes(table.get("schema"));
-    omissible = Json.bytes(table.get("omissible"));
-    // Fails here, before any task runs, if the columns don't fit.
-    var converter =
-        new RowConverter(Json.read(schema, TableSchema.class), settings.isImport(), columns);
-    converter.requireNoDoubtfulColumn(Json.read(omissible, Omissible.class));
-    if (!converter.ignoredColumns().isEmpty()) {
-      LOG.warn(
-          "Ignored, since {} does not declare them: {}",
-          settings.target(),
-          converter.ignoredColumns());
-    }
-    identity =
-        converter.identityColumns().stream()
-            .map(name -> Expressions.column("`" + name.replace("`", "``") + "`"))
-            .toList();
+  }
+
+  /** By the table's definition as it is now. */
+  private TaskWriter.Factory tasks(FurrowClient client) {
+    JsonNode table = client.get("/v1/tables/" + Request.escape(settings.target()));
+    byte[] schema = Json.bytes(table.get("schema"));
+    return new TaskWriter.Factory(
+        settings, loadId, schema, Json.bytes(table.get("omissible")), columns);
   }
 
   /** By entity alone, so that a row whose id is drawn afresh still goes to the same task. */
@@ -92,7 +83,16 @@ final class LoadWrite implements RequiresDistributionAndOrdering, BatchWrite {
   public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
     try (FurrowClient client = settings.connect()) {
       loadId = client.begin(request).id();
-      return new TaskWriter.Factory(settings, loadId, schema, omissible, columns);
+      // The load covers the fields that the table has gained during the shuffle.
+      TaskWriter.Factory tasks = tasks(client);
+      List<String> ignored = tasks.converter().ignoredColumns();
+      if (!ignored.isEmpty()) {
+        LOG.warn("Ignored, since {} does not declare them: {}", settings.target(), ignored);
+      }
+      return tasks;
+    } catch (FurrowException e) {
+      abort(new WriterCommitMessage[0]); // Spark does that only once tasks have started.
+      throw e;
     }
   }
 

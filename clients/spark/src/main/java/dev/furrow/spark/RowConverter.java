@@ -28,6 +28,7 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.unsafe.types.UTF8String;
@@ -88,7 +89,7 @@ final class RowConverter {
           type instanceof MapType map
               ? Stream.of(row.getMap(index).keyArray().toObjectArray(map.keyType()))
                   .anyMatch(key -> member.equals(key.toString()))
-              : type.typeName().equals("string") && isPrinted.test(row.getString(index));
+              : type instanceof StringType && isPrinted.test(row.getString(index));
       if (hasIt) {
         throw FlatColumns.unreadSign(column);
       }
@@ -132,7 +133,7 @@ final class RowConverter {
     undeclared.check(names, leftOut);
     for (String name : ignored) {
       int index = frame.fieldIndex(name);
-      if (frame.apply(name).dataType().typeName().equals("string")) {
+      if (frame.apply(name).dataType() instanceof StringType) {
         columns.add(
             new Column(index, row -> refuseWord(undeclared, name, row.getUTF8String(index))));
       }
@@ -193,7 +194,8 @@ final class RowConverter {
       return row ->
           cell.number(row.getDecimal(i, decimal.precision(), decimal.scale()).toJavaBigDecimal());
     }
-    return switch (type.typeName()) {
+    // Sorted by a collation, a key's repeats need not be next to each other.
+    return switch (type instanceof StringType && !cell.holdsKey() ? "string" : type.typeName()) {
       case "string" -> row -> cell.text(decode(row.getUTF8String(i).getBytes(), cell));
       case "long" -> row -> cell.number(row.getLong(i));
       case "integer" -> row -> cell.number((long) row.getInt(i));

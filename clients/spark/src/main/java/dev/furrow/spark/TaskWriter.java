@@ -32,6 +32,14 @@ final class TaskWriter implements DataWriter<InternalRow> {
     public DataWriter<InternalRow> createWriter(int partitionId, long taskId) {
       return new TaskWriter(this);
     }
+
+    /** Throws BAD_INPUT if the columns don't fit the table. */
+    RowConverter converter() {
+      var converter =
+          new RowConverter(Json.read(schema, TableSchema.class), settings.isImport(), columns);
+      converter.requireNoDoubtfulColumn(Json.read(omissible, Omissible.class));
+      return converter;
+    }
   }
 
   /** How many different rows a task staged. */
@@ -48,8 +56,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
   private TaskWriter(Factory job) {
     this.job = job;
     table = Json.read(job.schema(), TableSchema.class);
-    converter = new RowConverter(table, job.settings().isImport(), job.columns());
-    converter.requireNoDoubtfulColumn(Json.read(job.omissible(), Omissible.class));
+    converter = job.converter();
     batch = RowBatch.builder(table);
   }
 

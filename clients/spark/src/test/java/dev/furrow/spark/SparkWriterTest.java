@@ -128,6 +128,39 @@ class SparkWriterTest {
   }
 
   @Test
+  void aCollatedTextIsAText() {
+    String band = "'A' COLLATE UTF8_LCASE as band";
+    String action = "'%s' COLLATE UTF8_LCASE as action";
+
+    patch("-2 as borrower", "5.0 as debt", band, action.formatted("insert"));
+    assertThatThrownBy(
+            () -> patch("-2 as borrower", "7.0 as debt", band, action.formatted("DELETE")))
+        .hasStackTraceContaining("'action' (with a value such as delete) may say");
+    assertThat(debtOf(-2).asInt()).isEqualTo(5);
+  }
+
+  @Test
+  void aFieldThatIsAddedDuringTheShuffleIsRead() {
+    String view =
+        "views: [{name: grown, version: 1, team: risk, entity: borrower, time: at, feed: batch, max_lag: 36500d, features: %s}]";
+    client.apply(Map.of("grown.yaml", view.formatted("{band: string}")));
+    UDF1<Long, Long> applying =
+        id -> {
+          String grown = view.formatted("{band: string, debt: long}, optional: [debt]");
+          client.apply(Map.of("grown.yaml", grown));
+          return id;
+        };
+    spark.udf().register("applying", udf(applying, DataTypes.LongType));
+
+    writer(rows("applying(id)", "9000", "2026-03-01").where("id = 1"), "2026-03-01", "2026-03-02")
+        .option("target", "grown@v1")
+        .save();
+
+    JsonNode stored = client.post("/v1/history", Map.of("entity", 1, "target", "grown@v1"));
+    assertThat(stored.at("/rows/0/values/debt").asInt()).isEqualTo(9_000);
+  }
+
+  @Test
   void aFlagInAStructBesideFlattenedColumnsIsRefused() {
     TableSchema table =
         Json.MAPPER

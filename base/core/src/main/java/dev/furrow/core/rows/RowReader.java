@@ -1,6 +1,5 @@
 package dev.furrow.core.rows;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.core.EntityKey;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
