@@ -70,6 +70,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [retry-budget](retry-budget.md) | One budget for retries, and cheap refusals |
 | | [sick-nodes](sick-nodes.md) | Leaving a sick node |
 | | [reading-files](reading-files.md), [lake](lake.md) | Which library reads users' files |
+| | [unfinished-exports](unfinished-exports.md) | How an export that was killed shows, to SQL too |
 | | [console-and-api](console-and-api.md) | The console, and an API description that stays true |
 | | [console-freshness](console-freshness.md) | Nothing stale looks current in the console |
 | | [nested-fields-and-protobuf](nested-fields-and-protobuf.md) | Nested fields and Protobuf |
@@ -681,5 +682,13 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1663](bugs/1663-measure-at-its-limit-fails.md) | A measure that was exactly at its limit failed |
 | [1664](bugs/1664-old-batch-view-is-promoted.md) | A view whose last load was 400 days old was promoted |
 | [1665](bugs/1665-model-error-shows-a-value.md) | A model's error showed a restricted value to every token |
+| [1770](bugs/1770-export-loses-a-shard.md) | An export that ran short of memory lost a shard, and succeeded |
+| [1771](bugs/1771-stopped-export-leaves-a-table.md) | A stopped, killed or failed export passed for a table |
+| [1772](bugs/1772-missing-header-ends-a-cursor.md) | A missing header ended an export's cursor |
+| [1773](bugs/1773-summary-hides-what-is-gone.md) | An export's summary did not say what was gone or late |
+| [1774](bugs/1774-second-try-imports-half-a-stream.md) | A second Python call imported the rest of a reader |
+| [1775](bugs/1775-unfinished-folders.md) | An unfinished job's folder, or a table's, loaded as plain files |
+| [1776](bugs/1776-source-takes-the-decisions-name.md) | A source could take the name of the decision log |
+| [1777](bugs/1777-resume-publishes-half-a-load.md) | `loads resume` published 5,000 of 8,000 rows |
 | [1860](bugs/1860-two-names-of-a-field.md) | Under `renamed`, a record with both names kept whichever came last |
 | [1861](bugs/1861-spark-misses-columns.md) | Spark's writer missed a collated `DELETE`, and a field that was added during its shuffle |

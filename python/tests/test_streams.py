@@ -80,6 +80,52 @@ def test_a_long_stream_is_sent_as_it_comes_and_publishes_nothing_if_it_fails(
     assert client.read(2, [f"{view}:late"])[f"{view}:late"].value is None
 
 
+def test_a_reader_that_a_call_has_touched_is_refused(client: furrow.Client, view: str) -> None:
+    wide = ROWS.append_column("note", pa.array(["x" * (40 << 20), ""]))
+    reader = wide.to_reader(max_chunksize=1)
+    with pytest.raises(furrow.FurrowError, match="no time"):
+        client.load(view, reader, "no time", "at all")
+
+    calls: list[Callable[[], object]] = [
+        lambda: client.load(view, reader, *RANGE),
+        lambda: client.patch(view, reader),
+        lambda: client.ingest(view, reader),
+        lambda: client.read_many(reader, {"late": f"{view}:late"}),
+    ]
+    for call in calls:
+        with pytest.raises(furrow.FurrowError, match="an earlier call has read"):
+            call()
+
+
+def test_a_relation_gives_all_its_rows_or_is_refused(client: furrow.Client, view: str) -> None:
+    peeked = duckdb.from_df(ROWS.drop_columns("amount").to_pandas()).project("*, 1 AS amount")
+    peeked.fetchone()
+    assert client.patch(view, peeked, dry_run=True).added == 2
+
+    over_a_reader = duckdb.from_arrow(ROWS.to_reader())
+    assert client.patch(view, over_a_reader, dry_run=True).added == 2
+    with pytest.raises(furrow.FurrowError, match="an earlier call has read"):
+        client.patch(view, over_a_reader)
+
+
+def test_a_patch_of_a_spent_reader_is_refused(client: furrow.Client, view: str) -> None:
+    reader = ROWS.to_reader()
+    reader.read_all()
+
+    with pytest.raises(furrow.FurrowError, match="has no rows"):
+        client.patch(view, reader)
+    assert client.patch(view, ROWS.slice(0, 0)).added == 0
+
+
+@pytest.mark.parametrize("library", ["polars", "duckdb"])
+def test_a_table_starts_anew_for_each_call(
+    client: furrow.Client, view: str, library: str, tmp_path: Path
+) -> None:
+    rows = STREAMS[library](tmp_path)
+
+    assert [client.patch(view, rows, dry_run=dry).added for dry in (True, False)] == [2, 2]
+
+
 def test_a_damaged_body_is_refused_or_read_and_is_never_a_fault(
     client: furrow.Client, node: Node, view: str
 ) -> None:

@@ -13,6 +13,7 @@ import pandas as pd
 import pyarrow as pa
 from tqdm.auto import tqdm
 
+from furrow._once import from_its_start
 from furrow.errors import FurrowError
 from furrow.results import Json
 
@@ -28,6 +29,8 @@ Column: TypeAlias = pd.Series | pa.ChunkedArray
 
 # `json` can't write a number with given digits, so this marks the quotes to take off a text.
 _BARE = uuid.uuid4().hex
+
+_END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
 
 # Half of what a node takes, which leaves room for the rest of a request.
 BYTES_PER_PIECE = 8 << 20
@@ -99,7 +102,14 @@ def read_stream(rows: object) -> pa.RecordBatchReader:
         raise TypeError(
             f"rows must be a pandas DataFrame, an Arrow Table or an Arrow stream, not a {type(rows).__name__}"
         )
-    return pa.RecordBatchReader.from_stream(rows)
+    return pa.RecordBatchReader.from_stream(from_its_start(rows))
+
+
+def read_answer(content: bytes) -> pa.Table:
+    """Arrow itself takes a stream that is cut between two messages for a whole one."""
+    if not content.endswith(_END_OF_STREAM):
+        raise FurrowError("unavailable", "a node's answer was cut short; try again")
+    return pa.ipc.open_stream(content).read_all()
 
 
 def without_views(table: pa.Table) -> pa.Table:

@@ -222,7 +222,9 @@ class Connection:
     ) -> httpx.Response:
         """Every attempt carries one idempotency key, so a retried change happens once."""
         content = None if body is None else dumps(body)
-        return self._attempts(method, target, content, {}, [], wait=wait, retry_for=retry_for)
+        return self._attempts(
+            method, target, content, {}, [], wait=wait, retry_for=retry_for, outlives_expiry=True
+        )
 
     def write(self, target: str, content: bytes, media_type: str) -> Json:
         """Sends rows so that no attempt can take effect once this has returned.
@@ -304,6 +306,7 @@ class Connection:
         wait: float = 60,
         retry_for: float = 30,
         lookup: bool = False,
+        outlives_expiry: bool = False,
         entity: object = None,
         in_doubt: dict[str, str] | None = None,
     ) -> httpx.Response:
@@ -369,8 +372,10 @@ class Connection:
                 failures.append(_refusal(response))
                 free = False
                 same_on_every_node = response.headers.get("Furrow-Retry") == "later"
-                # A node may find the time up just before this client does.
-                passing = response.status_code in _RETRYABLE or (lookup and failures[-1].code == "expired")
+                # A node may find the time up before this client does. A change needs a new deadline then.
+                passing = response.status_code in _RETRYABLE or (
+                    (lookup or outlives_expiry) and failures[-1].code == "expired"
+                )
                 if not passing or (lookup and same_on_every_node):
                     raise failures[-1]
                 if same_on_every_node:

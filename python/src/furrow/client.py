@@ -18,7 +18,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from tqdm.auto import tqdm
 
-from furrow._encoding import Table, dumps, pieces, records, require_columns, to_arrow, without_nan
+from furrow._encoding import (
+    Table,
+    dumps,
+    pieces,
+    read_answer,
+    records,
+    require_columns,
+    to_arrow,
+    without_nan,
+)
 from furrow._export import export
 from furrow._folders import write_export
 from furrow._footer import require_no_header, require_no_totals
@@ -26,6 +35,7 @@ from furrow._grouping import Grouping
 from furrow._http import Connection, path
 from furrow._intact import intact_key, intact_keys, require_intact, short_floats
 from furrow._manifest import Features, by_name, manifest_entry, spelled, with_categories
+from furrow._once import may_be_one_shot
 from furrow._paths import flatten
 from furrow._streams import Body, arrow_pieces, as_arrow, bodies, parts
 from furrow.errors import FurrowError
@@ -110,7 +120,7 @@ class Client:
         """Streams rows into a source or "view@vN", and returns when the last was accepted.
 
         A large table goes in pieces, each stored whole. After a failure, send it all again:
-        a row counts once.
+        a row counts once. A reader must be opened anew for that.
         """
         route = path("views", target, "rows") if "@" in target else path("sources", target, "events")
         receipts = self._send_rows(route, self._bodies_for(target, rows), f"Ingest {target}")
@@ -336,20 +346,25 @@ class Client:
         `out` is a new folder, or one at s3://. Returns the summary that its file `_SUCCESS` has.
         """
         order: Json = {"target": target, "as_of": as_of, "from": start, "to": end, "versions": versions}
-        outline = self.post(path("exports"), order)
+        outline = self._cluster.post(path("exports"), order, wait=_LONG_WAIT)
         order["as_of"] = outline["as_of"]
 
-        def pages(first: str) -> Iterator[pa.Table]:
-            cursor: str | None = first
+        def pages(cursor: str) -> Iterator[pa.Table]:
             while cursor:
                 body = order | {"fields": outline["fields"], "cursor": cursor}
-                page = self._cluster.send("POST", path("exports", "rows"), body, wait=_LONG_WAIT)
-                yield pa.ipc.open_stream(page.content).read_all()
-                cursor = page.headers.get("Furrow-Next")
+                answer = self._cluster.send("POST", path("exports", "rows"), body, wait=_LONG_WAIT)
+                page = read_answer(answer.content)
+                cursor = _cursor_after(page, answer.headers)
+                yield page.replace_schema_metadata()
 
-        asked = {name: value for name, value in order.items() if value is not None}
-        lacks = {name: outline[name] for name in ("gaps", "uncovered", "withheld")}
-        return write_export(out, outline["cursors"], pages, asked | lacks)
+        def summary() -> Json:
+            """Asked anew, since an erasure or a retention may have taken rows while the pages were read."""
+            last = self._cluster.post(path("exports"), order, wait=_LONG_WAIT)
+            asked = {name: value for name, value in order.items() if value is not None}
+            lacks = {name: last[name] for name in last if name not in ("fields", "columns", "cursors")}
+            return asked | lacks | {"withheld": list(dict.fromkeys(outline["withheld"] + last["withheld"]))}
+
+        return write_export(out, outline["cursors"], pages, summary)
 
     def score_set(
         self,
@@ -416,7 +431,7 @@ class Client:
         def ask(start: int, body: Json) -> pa.Table:
             with naming_rows(start):
                 stream = self._cluster.send("POST", route, order | body, wait=_LONG_WAIT)
-            return pa.ipc.open_stream(stream.content).read_all()
+            return read_answer(stream.content)
 
         answers = []
         asked: deque[Future[pa.Table]] = deque()
@@ -650,6 +665,10 @@ class Client:
             raise FurrowError(
                 "refused", "there are no rows; to declare the range empty, pass allow_empty=True"
             )
+        if first is None and begin["kind"] == "patch" and may_be_one_shot(rows):
+            raise FurrowError(
+                "refused", "the stream has no rows, as when it has been read before; open it anew"
+            )
         load = path("loads", self.post(path("loads"), begin)["id"])
         published = False
         try:
@@ -711,6 +730,20 @@ class Client:
             hidden = sum(receipt["hidden_rows"] for receipt in hiding)
             warnings.warn(f"no read will see {hidden} of the rows: {hiding[0]['warning']}", stacklevel=3)
         return receipts
+
+
+def _cursor_after(page: pa.Table, headers: Mapping[str, str]) -> str:
+    """Empty after the last page. Only a node's word ends a cursor, and never a missing header."""
+    if (cursor := (page.schema.metadata or {}).get(b"furrow.next")) is not None:
+        return str(cursor.decode())
+    # A node of 0.6.0 says it in a header alone, whose absence counts only if its others arrive.
+    if "Furrow-Request-Id" not in headers:
+        raise FurrowError(
+            "refused",
+            "a gateway drops Furrow's headers, so the export can't tell where it ends; pass them on, or"
+            " upgrade the nodes",
+        )
+    return headers.get("Furrow-Next", "")
 
 
 @contextmanager

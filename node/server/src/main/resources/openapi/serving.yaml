@@ -245,13 +245,22 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [as_of, fields, columns, gaps, uncovered, withheld, cursors]
+                required: [as_of, fields, columns, gaps, uncovered, withheld, erasures, cursors]
                 properties:
                   as_of: {$ref: '#/components/schemas/Time'}
                   fields: {type: integer, description: How many of the columns are the table's own.}
                   columns: {type: array, items: {$ref: '#/components/schemas/Field'}}
                   gaps: {type: array, items: {$ref: '#/components/schemas/Gap'}}
                   uncovered: {type: array, items: {$ref: '#/components/schemas/Range'}}
+                  uncovered_fields: {type: object, additionalProperties: {type: array, items: {$ref: '#/components/schemas/Range'}}, description: The times in which an added field's nulls say nothing.}
+                  watermark: {$ref: '#/components/schemas/Time'}
+                  lag_ms: {type: integer}
+                  late: {type: array, items: {$ref: '#/components/schemas/Range'}, description: The event times that the stream had yet to reach.}
+                  rejects: {type: integer, description: The rejected records that may belong in the range.}
+                  horizon: {$ref: '#/components/schemas/Time', description: The retention has taken earlier rows.}
+                  erasures: {type: integer, description: The entities of its type that were erased after as_of.}
+                  erased_keys: {type: integer, description: How often a purge has taken another entity's key from its rows since as_of.}
+                  restore: {type: string, description: A restore that was not confirmed at as_of.}
                   withheld: {type: array, items: {type: string}, description: The models whose decisions are left out.}
                   cursors: {type: array, items: {type: string}}
   /v1/exports/rows:
@@ -265,7 +274,7 @@ paths:
         content: {application/json: {schema: {$ref: '#/components/schemas/Export'}}}
       responses:
         '200':
-          description: An Arrow stream. Unless the page is its cursor's last, the header Furrow-Next has the next cursor.
+          description: An Arrow stream. Its schema's metadata furrow.next has the next cursor, or is empty after the last page. The header Furrow-Next repeats a cursor.
           content: {application/vnd.apache.arrow.stream: {}}
   /v1/score-sets:
     post:

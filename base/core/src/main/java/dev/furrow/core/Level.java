@@ -39,7 +39,8 @@ public enum Level {
   V0_6(6),
   /**
    * Release 0.7.0. Gaps and rejects go by where a window ends. A derived time under {@code ago}
-   * goes by a stored view's zone. A set of an earlier event time keeps its streams' lag.
+   * goes by a stored view's zone. A set of an earlier event time keeps its streams' lag. An export
+   * asks the shards what it lacks, and no new source is named {@code decisions}.
    */
   V0_7(7);
 

@@ -7,6 +7,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Turns a failure into a message that says what to do next. */
 final class Advice {
@@ -19,6 +20,11 @@ final class Advice {
           case IOException io -> ofFile(io);
           default -> FurrowException.of(failure);
         };
+    if (Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(OutOfMemoryError.class::isInstance)) {
+      return add(
+          known, "The command ran out of memory. Give it more, as with FURROW_JAVA_OPTS=-Xmx1g.");
+    }
     return switch (known.code()) {
       case UNAUTHENTICATED -> add(known, "Set FURROW_TOKEN to a token of this cluster.");
       case STALE -> add(known, "See what lags with: furrow status");

@@ -153,6 +153,7 @@ final class BackupDownload {
   private void copy(Lease lease, int file, Duration patience, OutputStream out, AtomicLong written)
       throws IOException {
     long size = lease.files().get(file).bytes();
+    long missing = size;
     Queue<CompletableFuture<Response>> window = new ArrayDeque<>();
     for (long asked = 0; asked < size || !window.isEmpty(); ) {
       for (; asked < size && window.size() < CHUNKS_IN_FLIGHT; asked += Lease.CHUNK_BYTES) {
@@ -163,6 +164,10 @@ final class BackupDownload {
       out.write(chunk);
       written.addAndGet(chunk.length);
       progress.update(copied.addAndGet(chunk.length));
+      missing -= chunk.length;
+    }
+    if (missing > 0) { // The manifest would vouch for whatever was written.
+      throw FurrowException.unavailable("an answer of " + lease.node() + " was cut short");
     }
   }
 

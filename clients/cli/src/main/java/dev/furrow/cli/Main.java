@@ -127,6 +127,10 @@ public final class Main {
           .setOut(out)
           .setErr(err)
           .execute(words.isEmpty() ? new String[] {"--help"} : words.toArray(String[]::new));
+    } catch (Error failure) {
+      // Otherwise a thread that still waits would keep the process alive.
+      output.error(Advice.explain(failure));
+      return 1;
     }
   }
 

@@ -48,7 +48,7 @@ final class Pieces {
                   ask(RowBatch.EMPTY.encode());
                 }
                 queue(CompletableFuture.completedFuture(null));
-              } catch (RuntimeException e) {
+              } catch (RuntimeException | Error e) {
                 queue(CompletableFuture.failedFuture(e));
               }
             });

@@ -78,14 +78,22 @@ final class Staging {
         kept.restoreInto(options, publishing);
       }
     }
-    Long rows =
-        switch (session.client().get(path(id)).path("status").asString()) {
-          case "staging" -> stage(files, options);
-          // It takes no more rows, but may never have been told how many it should have.
-          case "sealed" -> check(files, options);
-          default -> null;
-        };
-    publish(publishing, rows);
+    JsonNode load = session.client().get(path(id));
+    switch (load.path("status").asString()) {
+      case "staging" -> publish(publishing, stage(files, options));
+      case "sealed" -> publishSealed(publishing, check(files, options), load.path("rows"));
+      default -> publish(publishing, null);
+    }
+  }
+
+  /**
+   * It takes no more rows. Only the process that sent them all may allow for repeats, or chunks
+   * that came twice would stand in for one that never came. So its count stays, or is made exact.
+   */
+  private void publishSealed(PublishOptions options, long inFiles, JsonNode stated) {
+    Load.Options settings = options.settings(/* keepLastDuplicate= */ true);
+    boolean stays = request.files().isEmpty() || stated.asLong(-1) == inFiles;
+    publish(stays ? settings : settings.withRows(inFiles));
   }
 
   private void requireSameFiles(List<LoadRequest.File> digests) {

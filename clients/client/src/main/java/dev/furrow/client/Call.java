@@ -103,6 +103,30 @@ final class Call {
   }
 
   void start() {
+    guarded(this::startRound);
+  }
+
+  /** The loop would only log what a step throws, and the call would wait on, perhaps for good. */
+  private void guarded(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | Error e) {
+      breakOff(e);
+    }
+  }
+
+  /** This process is at fault, as when it has no memory for the answer, so no node can help. */
+  private void breakOff(Throwable cause) {
+    if (!ended) {
+      end();
+    }
+    result.completeExceptionally(
+        maybeStored && request.mayChangeState()
+            ? outcomeUnknown(cause.toString())
+            : FurrowException.of(cause));
+  }
+
+  private void startRound() {
     untried = new ArrayList<>(dispatcher.route(request));
     if (askFirst != null && untried.remove(askFirst)) {
       untried.add(0, askFirst);
@@ -385,7 +409,8 @@ final class Call {
       timer.cancel(false);
     }
     long left = deadline - System.nanoTime();
-    timer = nanos < left ? loop.after(nanos, task) : loop.after(left, this::timeOut);
+    Runnable step = nanos < left ? task : this::timeOut;
+    timer = loop.after(Math.min(nanos, left), () -> guarded(step));
   }
 
   private void timeOut() {
@@ -466,6 +491,15 @@ final class Call {
 
     @Override
     public void answered(Response response) {
+      try {
+        take(response);
+      } catch (RuntimeException | Error e) {
+        maybeStored = true;
+        breakOff(e);
+      }
+    }
+
+    private void take(Response response) {
       pending.remove(this);
       if (response.wasShed()) {
         node.throttle.shed(System.nanoTime());
@@ -518,8 +552,11 @@ final class Call {
       if (cause instanceof IllegalArgumentException) {
         end();
         result.completeExceptionally(FurrowException.badInput(String.valueOf(cause.getMessage())));
+      } else if (cause instanceof Error || cause.getCause() instanceof OutOfMemoryError) {
+        maybeStored |= abort != null;
+        breakOff(cause);
       } else {
-        onFailure(this, cause);
+        guarded(() -> onFailure(this, cause));
       }
     }
 

@@ -63,7 +63,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     FullHttpRequest request;
     try {
       request = encode(exchange);
-    } catch (IllegalArgumentException e) {
+    } catch (RuntimeException | Error e) {
       exchange.failed(e);
       return;
     }
@@ -110,19 +110,23 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
       fail(new IOException("its answer was to another request"));
       return;
     }
-    oldestId++;
-    Exchange exchange = unanswered.remove();
     int status = http.status().code();
     Response response =
         new Response(
             node.url, status, http.headers().entries(), ByteBufUtil.getBytes(http.content()));
-    node.answered(status);
-    if (!HttpUtil.isKeepAlive(http)) {
-      channel.close();
-    } else if (unanswered.isEmpty()) {
-      pool.release(this);
+    // Only now, since a failure of that copy must still find the exchange waiting.
+    oldestId++;
+    Exchange exchange = unanswered.remove();
+    try {
+      node.answered(status);
+      if (!HttpUtil.isKeepAlive(http)) {
+        channel.close();
+      } else if (unanswered.isEmpty()) {
+        pool.release(this);
+      }
+    } finally {
+      exchange.answered(response);
     }
-    exchange.answered(response);
   }
 
   @Override

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -148,14 +148,16 @@ final class WriteOrder {
   }
 
   private void send(Write write, Supplier<CompletableFuture<Receipt>> how) {
-    Futures.attempt(how)
+    CompletableFuture.supplyAsync(how, Runnable::run) // Even an Error must end the write.
+        .thenCompose(receipt -> receipt)
         .whenComplete(
             (receipt, failure) -> {
               end(write, failure != null && FurrowException.of(failure).code().retryable());
               if (failure == null) {
                 write.result.complete(receipt);
               } else {
-                write.result.completeExceptionally(failure);
+                write.result.completeExceptionally(
+                    failure instanceof CompletionException ? failure.getCause() : failure);
               }
             });
   }

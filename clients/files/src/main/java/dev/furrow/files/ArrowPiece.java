@@ -18,6 +18,7 @@ import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
 import org.apache.arrow.vector.ipc.ReadChannel;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's Arrow IPC stream of one batch, read where it lies. It has the columns up to the first
@@ -37,8 +38,9 @@ public final class ArrowPiece {
   private final int bytes;
   private final List<Column> columns = new ArrayList<>();
   private final Map<String, Column> byName = new HashMap<>();
+  private final Map<String, String> notes = new HashMap<>();
 
-  ArrowPiece(byte[] stream) {
+  public ArrowPiece(byte[] stream) {
     bytes = stream.length;
     Schema schema = new Schema();
     RecordBatch batch = new RecordBatch();
@@ -51,6 +53,9 @@ public final class ArrowPiece {
       throw new UncheckedIOException(e);
     }
     rows = (int) batch.length();
+    for (int index = 0; index < schema.customMetadataLength(); index++) {
+      notes.put(schema.customMetadata(index).key(), schema.customMetadata(index).value());
+    }
     IntFunction<ByteBuffer> buffers =
         index ->
             ByteBuffer.wrap(stream)
@@ -79,6 +84,11 @@ public final class ArrowPiece {
 
   public int rows() {
     return rows;
+  }
+
+  /** From the schema's metadata. */
+  public @Nullable String note(String key) {
+    return notes.get(key);
   }
 
   int bytes() {

@@ -1,5 +1,6 @@
 package dev.furrow.files;
 
+import dev.furrow.core.FurrowException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,7 +21,7 @@ final class ArrowPieces extends ArrowReader {
   private final Schema schema;
   private byte @Nullable [] first;
   private final AtomicLong rows = new AtomicLong();
-  private volatile @Nullable RuntimeException failure;
+  private volatile @Nullable Throwable failure;
 
   /**
    * Waits for the first piece.
@@ -43,17 +44,17 @@ final class ArrowPieces extends ArrowReader {
 
   /** How many rows were read. Throws what ended the pieces early, which can't cross native code. */
   long finish() {
-    if (failure != null) {
-      throw failure;
+    if (failure instanceof Throwable cause) {
+      throw cause instanceof RuntimeException known ? known : FurrowException.of(cause);
     }
     return rows.get();
   }
 
   @Override
-  public boolean loadNextBatch() throws IOException {
+  public boolean loadNextBatch() {
     try {
       return loadNextPiece();
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       failure = e;
       return false;
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
@@ -27,6 +28,8 @@ import software.amazon.awssdk.services.s3.paginators.ListObjectsV2Iterable;
 final class BucketDownload {
   private static final int AT_ONCE = 8;
   private static final int FORBIDDEN = 403;
+  private static final Pattern JOBS_MARKER = Pattern.compile("_SUCCESS|_(started|committed)_\\d+");
+  private static final String ICEBERGS_LOG = ".metadata.json";
 
   private final S3Client client;
   private final Place place;
@@ -55,16 +58,17 @@ final class BucketDownload {
   Path run() throws IOException {
     String key = place.key();
     Path path = pathOf(key, bucketFolder);
-    for (S3Object object : list(key.isEmpty() ? "" : key + "/", null).contents()) {
-      note(object, key.isEmpty() ? 0 : key.length() + 1);
+    String prefix = place.prefix();
+    for (S3Object object : Folders.settled(place, this::listNamed, this::noteMarkersAbove)) {
+      if (object.key().equals(key)) {
+        files.add(object);
+      } else {
+        note(object, prefix.length());
+      }
     }
-    if (files.isEmpty() && !key.isEmpty()) {
-      client
-          .listObjectsV2(one -> one.bucket(place.bucket()).prefix(key).maxKeys(1))
-          .contents()
-          .stream()
-          .filter(object -> object.key().equals(key))
-          .forEach(files::add);
+    download(markers);
+    if (Files.isDirectory(path)) {
+      new UnfinishedJobs().refuse(path);
     }
     if (files.isEmpty()) {
       throw FurrowException.badInput(
@@ -72,14 +76,11 @@ final class BucketDownload {
               + " does not exist, or holds no files"
               + (key.contains("*") ? "; name the folder, and not a pattern" : ""));
     }
-    for (int end = 0; end >= 0 && !key.isEmpty(); end = key.indexOf('/', end + 1)) {
-      noteMarkersIn(end == 0 ? "" : key.substring(0, end + 1));
-    }
-    download(markers);
     for (S3Object file : files) {
-      Path folder = requireNonNull(pathOf(file.key(), bucketFolder).getParent());
-      if (file.key().endsWith(".parquet")) {
-        TableFormat.refuseFilesIn(folder); // Before a table of any size is fetched in vain.
+      if (file.key().endsWith(".parquet")) { // Before a table of any size is fetched in vain.
+        Path copy = pathOf(file.key(), bucketFolder);
+        TableFormat.refuseByName(copy);
+        TableFormat.refuseFilesIn(requireNonNull(copy.getParent()));
       }
     }
     requireRoom();
@@ -87,70 +88,95 @@ final class BucketDownload {
     return path;
   }
 
-  /** Of hidden folders only Spark's log is read. That the others exist is all that matters. */
-  private void note(S3Object object, int namedLength) throws IOException {
-    String key = object.key();
-    if (key.endsWith("/") || key.endsWith("_$folder$")) {
-      return;
+  /** All under the folder of that name, or else the object. */
+  private List<S3Object> listNamed() {
+    String key = place.key();
+    List<S3Object> under = list(place.prefix(), null).contents().stream().toList();
+    if (key.isEmpty() || under.stream().anyMatch(object -> !object.key().endsWith("/"))) {
+      return under;
     }
-    List<String> names = List.of(key.substring(namedLength).split("/"));
-    int hidden =
-        IntStream.range(0, names.size())
-            .filter(i -> Folders.isHidden(names.get(i)))
-            .findFirst()
-            .orElse(-1);
-    if (hidden < 0) {
-      (key.contains(".metadata.json") ? markers : files).add(object);
-    } else if (hidden == names.size() - 1
-        ? names.get(hidden).startsWith("_")
-        : names.get(hidden).equals(SinkLogs.LOG)) {
-      markers.add(object);
-    } else if (hidden < names.size() - 1) {
-      Files.createDirectories(
-          pathOf(
-              key.substring(0, namedLength) + String.join("/", names.subList(0, hidden + 1)),
-              bucketFolder));
-    }
+    // A store may give an empty page before the first key.
+    List<S3Object> named =
+        client
+            .listObjectsV2Paginator(one -> one.bucket(place.bucket()).prefix(key).maxKeys(1))
+            .contents()
+            .stream()
+            .limit(1)
+            .filter(object -> object.key().equals(key))
+            .toList();
+    return named.isEmpty() ? under : named;
   }
 
   /**
-   * For a folder above the one that was named. One that may not be listed shows none, as on a disk.
+   * Notes what an object under a folder stands for. Of hidden folders only Spark's log is read.
+   * That the others exist is all that matters.
    */
+  private void note(S3Object object, int folderLength) throws IOException {
+    String key = object.key().replaceFirst(Pattern.quote(Folders.STANDS_FOR_FOLDER) + "$", "/");
+    List<String> names = List.of(key.substring(folderLength).split("/", -1));
+    String last = names.getLast();
+    int hidden =
+        IntStream.range(0, names.size() - 1)
+            .filter(i -> Folders.isHidden(names.get(i)))
+            .findFirst()
+            .orElse(-1);
+    if (hidden >= 0) {
+      String folder =
+          key.substring(0, folderLength) + String.join("/", names.subList(0, hidden + 1));
+      Files.createDirectories(pathOf(folder, bucketFolder));
+    }
+    if (ExportFolder.isMark(last) && hidden < 0) {
+      Path mark = pathOf(key, bucketFolder);
+      Files.createDirectories(mark.getParent());
+      Files.write(mark, new byte[0]);
+    } else if (last.isEmpty() || Folders.isHidden(last)) {
+      if (hidden < 0 && JOBS_MARKER.matcher(last).matches()) {
+        markers.add(object);
+      }
+    } else if (hidden < 0) {
+      (last.contains(ICEBERGS_LOG) ? markers : files).add(object);
+    } else if (names.get(hidden).equals(SinkLogs.LOG)) {
+      markers.add(object);
+    }
+  }
+
+  private void noteMarkersAbove() throws IOException {
+    String key = place.key();
+    for (int end = 0; end >= 0 && !key.isEmpty(); end = key.indexOf('/', end + 1)) {
+      try {
+        noteMarkersIn(end == 0 ? "" : key.substring(0, end + 1));
+      } catch (S3Exception e) {
+        // A folder that may not be listed shows none, as on a disk.
+        if (e.statusCode() != FORBIDDEN) {
+          throw e;
+        }
+      }
+    }
+  }
+
   private void noteMarkersIn(String folder) throws IOException {
-    try {
-      for (String start : List.of("_", ".hoodie")) {
-        for (ListObjectsV2Response page : list(folder + start, "/")) {
-          page.contents().stream()
-              .filter(
-                  object ->
-                      object
-                          .key()
-                          .substring(folder.length())
-                          .matches("_SUCCESS|_(started|committed)_\\d+"))
-              .forEach(markers::add);
-          for (CommonPrefix inner : page.commonPrefixes()) {
-            Files.createDirectories(pathOf(inner.prefix(), bucketFolder));
-            if (inner.prefix().equals(folder + SinkLogs.LOG + "/")) {
-              list(inner.prefix(), "/").contents().stream()
-                  .filter(one -> !one.key().endsWith("/"))
-                  .forEach(markers::add);
+    for (String start : List.of("_", ".", ExportFolder.MARK)) {
+      for (ListObjectsV2Response page : list(folder + start, "/")) {
+        for (S3Object object : page.contents()) {
+          String name = object.key().substring(folder.length());
+          if (Folders.isHidden(name) || ExportFolder.isMark(name)) {
+            note(object, folder.length());
+          }
+        }
+        for (CommonPrefix inner : page.commonPrefixes()) {
+          note(S3Object.builder().key(inner.prefix()).build(), folder.length());
+          if (inner.prefix().equals(folder + SinkLogs.LOG + "/")) {
+            for (S3Object batch : list(inner.prefix(), "/").contents()) {
+              note(batch, folder.length());
             }
           }
         }
       }
-      client
-          .listObjectsV2(
-              one -> one.bucket(place.bucket()).prefix(folder + "metadata/").delimiter("/"))
-          .contents()
-          .stream()
-          .filter(object -> object.key().contains(".metadata.json"))
-          .limit(1)
-          .forEach(markers::add);
-    } catch (S3Exception e) {
-      if (e.statusCode() != FORBIDDEN) {
-        throw e;
-      }
     }
+    list(folder + "metadata/", "/").contents().stream()
+        .filter(object -> object.key().contains(ICEBERGS_LOG))
+        .limit(1)
+        .forEach(markers::add);
   }
 
   private ListObjectsV2Iterable list(String prefix, @Nullable String delimiter) {

@@ -21,7 +21,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 public final class Buckets implements AutoCloseable {
   private final Path temporaryFolder;
-  private final Thread cleanUpOnExit = new Thread(this::cleanUp);
+  private final Thread cleanUpOnExit = new Thread(this::cleanUpBesideWriters);
   private @Nullable Path scratch;
   private @Nullable S3Client client;
 
@@ -64,29 +64,29 @@ public final class Buckets implements AutoCloseable {
         });
   }
 
-  /** Makes sure that a folder can take files, and has none. */
-  public void requireEmpty(Place folder) {
-    if (!calling(folder, () -> isEmpty(folder))) {
-      throw FurrowException.badInput(folder + " is not empty; name a new folder");
-    }
+  /** The first few paths under a folder, from that folder on. */
+  List<String> someIn(Place folder, int most) {
+    return calling(
+        folder,
+        () -> {
+          if (folder.isInBucket()) {
+            String prefix = folder.prefix();
+            return client()
+                .listObjectsV2Paginator(list -> list.bucket(folder.bucket()).prefix(prefix))
+                .contents()
+                .stream()
+                .map(object -> object.key().substring(prefix.length()))
+                .filter(name -> !name.isEmpty())
+                .limit(most)
+                .toList();
+          }
+          try (Stream<Path> entries = Files.list(Path.of(folder.text()))) {
+            return entries.limit(most).map(entry -> entry.getFileName().toString()).toList();
+          }
+        });
   }
 
-  private boolean isEmpty(Place folder) throws IOException {
-    if (folder.isInBucket()) {
-      String prefix = folder.key().isEmpty() ? "" : folder.key() + "/";
-      // A page may be short, or even empty, and yet not be the last.
-      return client()
-          .listObjectsV2Paginator(list -> list.bucket(folder.bucket()).prefix(prefix).maxKeys(2))
-          .contents()
-          .stream()
-          .allMatch(object -> object.key().equals(prefix));
-    }
-    try (Stream<Path> entries = Files.list(Files.createDirectories(Path.of(folder.text())))) {
-      return entries.findAny().isEmpty();
-    }
-  }
-
-  public void delete(Place file) {
+  void delete(Place file) {
     var _ =
         calling(
             file,
@@ -140,7 +140,15 @@ public final class Buckets implements AutoCloseable {
     return scratch;
   }
 
-  private synchronized void cleanUp() {
+  private void cleanUpBesideWriters() {
+    try {
+      cleanUp();
+    } catch (UncheckedIOException _) {
+      // An export's threads are still making and deleting drafts, and it cleans up after them.
+    }
+  }
+
+  synchronized void cleanUp() {
     if (scratch != null && Files.exists(scratch)) {
       Folders.delete(scratch);
     }

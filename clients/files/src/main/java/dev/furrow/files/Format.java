@@ -1,6 +1,9 @@
 package dev.furrow.files;
 
 import dev.furrow.core.FurrowException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.regex.Pattern;
@@ -28,8 +31,20 @@ public enum Format {
                         + ": the name must end in .parquet, .csv or .jsonl, which tells the format"));
   }
 
+  /** Athena, Trino and Hive give their Parquet files no ending. */
+  static Format ofInput(Path file) throws IOException {
+    boolean hasEnding = file.getFileName().toString().contains(".");
+    return !hasEnding && startsAsParquet(file) ? PARQUET : of(file);
+  }
+
+  private static boolean startsAsParquet(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      return Arrays.equals(in.readNBytes(ParquetPieces.MAGIC.length), ParquetPieces.MAGIC);
+    }
+  }
+
   /** After .parquet, an ending only names the codec inside the file. */
   static boolean isCompressed(Path file) {
-    return of(file) != PARQUET && file.toString().matches("(?is).*\\.(gz|gzip)");
+    return file.toString().matches("(?is).*\\.(gz|gzip)") && of(file) != PARQUET;
   }
 }

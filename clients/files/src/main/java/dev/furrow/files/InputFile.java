@@ -86,15 +86,19 @@ public record InputFile(
     List<InputFile> found = new ArrayList<>();
     Map<Path, List<InputFile>> namesOfFile = new HashMap<>();
     Set<Path> plainFolders = new HashSet<>();
+    UnfinishedJobs jobs = new UnfinishedJobs();
     SinkLogs sinks = new SinkLogs();
     CommitMarkers markers = new CommitMarkers();
     try {
       for (Path path : paths) {
-        List<Path> files = Files.isDirectory(path) ? Folders.visibleFiles(path) : List.of(path);
+        List<Path> files =
+            Folders.settled(
+                path,
+                () -> Files.isDirectory(path) ? Folders.visibleFiles(path) : List.of(path),
+                () -> jobs.refuse(path));
         if (files.isEmpty()) {
           throw FurrowException.badInput(path + " holds no files");
         }
-        refuseUnfinished(path, files);
         for (Path file : files) {
           long size = Files.size(file);
           if (!Files.isRegularFile(file)) {
@@ -102,9 +106,12 @@ public record InputFile(
                 file + " is a pipe or a device; save it as a file first");
           }
           Path real = file.toRealPath();
-          Format format = Format.of(file);
+          Format format = Format.ofInput(file);
           sinks.refuseUncommitted(real);
           markers.refuseUncommitted(real);
+          if (format == Format.PARQUET) {
+            TableFormat.refuseByName(real);
+          }
           if (format == Format.PARQUET
               && real.getParent() instanceof Path folder
               && plainFolders.add(folder)) {
@@ -145,24 +152,6 @@ public record InputFile(
       throw FurrowException.badInput(
           "%s and %s are one folder; name only the one that you mean, or copy it"
               .formatted(theirs, own));
-    }
-  }
-
-  /** Spark and Hadoop keep the parts that they have yet to commit beside the finished ones. */
-  private static void refuseUnfinished(Path named, List<Path> files) {
-    Set<Path> seen = new HashSet<>();
-    for (Path file : files) {
-      Path folder = file.getParent();
-      for (;
-          folder != null && folder.startsWith(named) && seen.add(folder);
-          folder = folder.getParent()) {
-        Path work = folder.resolve("_temporary");
-        if (Files.isDirectory(work)) {
-          throw FurrowException.badInput(
-              work
-                  + " belongs to a job that has not finished, so files may be missing. Wait for the job or run it again, or delete that folder if the files are all there");
-        }
-      }
     }
   }
 

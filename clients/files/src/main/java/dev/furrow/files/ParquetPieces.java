@@ -40,29 +40,44 @@ import org.jspecify.annotations.Nullable;
  * writes such a stream on one, and takes several times the CPU. See journal/lake.md.
  */
 final class ParquetPieces {
-  /** Of the Arrow that makes a row group. */
-  private static final int GROUP_BYTES = 16 << 20;
+  // Of the Arrow that makes a row group.
+  private static final int LEAST_GROUP_BYTES = 1 << 20;
+  private static final int MOST_GROUP_BYTES = 16 << 20;
+
+  /**
+   * At worst, while a group of long texts is encoded: as Arrow, as a page, packed and as a chunk.
+   */
+  private static final int COPIES_OF_A_GROUP = 10;
 
   private static final int VECTOR_ROWS = 2048;
   private static final int MOST_GROUP_ROWS = 60 * VECTOR_ROWS;
-  private static final int GROUPS_AT_ONCE = Math.min(6, Runtime.getRuntime().availableProcessors());
-  private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
+  private static final int MOST_AT_ONCE = Math.min(6, Runtime.getRuntime().availableProcessors());
+  static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
   private final List<Field> columns;
   private final Supplier<@Nullable ArrowPiece> pieces;
+  private final int groupBytes;
   private final int groupRows;
+  private final int groupsAtOnce;
   private final Deque<CompletableFuture<List<Chunk>>> encoding = new ArrayDeque<>();
   private final List<RowGroup> groups = new ArrayList<>();
   private @Nullable ArrowPiece piece;
   private int rowInPiece;
   private long position;
 
-  /** Waits for the first piece. */
-  ParquetPieces(List<Field> columns, Supplier<@Nullable ArrowPiece> pieces) {
+  /**
+   * Waits for the first piece.
+   *
+   * @param memory about how many bytes it may hold
+   */
+  ParquetPieces(List<Field> columns, Supplier<@Nullable ArrowPiece> pieces, long memory) {
+    // Another group is gathered meanwhile.
+    groupBytes = Math.clamp(memory / (COPIES_OF_A_GROUP + 2), LEAST_GROUP_BYTES, MOST_GROUP_BYTES);
+    groupsAtOnce = Math.clamp(memory / groupBytes / COPIES_OF_A_GROUP, 1, MOST_AT_ONCE);
     this.columns = columns;
     this.pieces = pieces;
     piece = pieces.get();
-    long fitting = piece == null ? 0 : (long) GROUP_BYTES * piece.rows() / piece.bytes();
+    long fitting = piece == null ? 0 : (long) groupBytes * piece.rows() / piece.bytes();
     groupRows = Math.clamp(fitting / VECTOR_ROWS * VECTOR_ROWS, VECTOR_ROWS, MOST_GROUP_ROWS);
   }
 
@@ -76,9 +91,9 @@ final class ParquetPieces {
     FileMetaData footer = new FileMetaData().setVersion(1).setColumn_orders(new ArrayList<>());
     footer.addToSchema(new SchemaElement("schema").setNum_children(0));
     try (OutputStream out = open(target)) {
-      for (List<Rows> rows = take(groupRows, GROUP_BYTES);
+      for (List<Rows> rows = take(groupRows, groupBytes);
           !rows.isEmpty();
-          rows = take(groupRows, GROUP_BYTES)) {
+          rows = take(groupRows, groupBytes)) {
         begin(List.of(), rows, out);
       }
       return finish(footer, notes, out);
@@ -138,12 +153,14 @@ final class ParquetPieces {
   /** Fewer rows at the end, or once they have passed so many bytes. */
   private List<Rows> take(int wanted, long mostBytes) {
     List<Rows> rows = new ArrayList<>();
-    for (long left = wanted, bytes = 0; left > 0 && bytes <= mostBytes && piece != null; ) {
+    for (long left = wanted, bytes = 0; left > 0 && bytes < mostBytes && piece != null; ) {
       int count = (int) Math.min(left, piece.rows() - rowInPiece);
       if (count == 0) {
         piece = pieces.get();
         rowInPiece = 0;
       } else {
+        long fitting = (mostBytes - bytes) / Math.max(1, piece.bytes() / piece.rows());
+        count = Math.clamp(fitting, 1, count);
         rows.add(new Rows(piece, rowInPiece, rowInPiece + count));
         bytes += (long) piece.bytes() * count / piece.rows();
         rowInPiece += count;
@@ -154,7 +171,7 @@ final class ParquetPieces {
   }
 
   private void begin(List<Chunk> copied, List<Rows> rows, OutputStream out) throws IOException {
-    while (encoding.size() == GROUPS_AT_ONCE || (!encoding.isEmpty() && encoding.peek().isDone())) {
+    while (encoding.size() == groupsAtOnce || (!encoding.isEmpty() && encoding.peek().isDone())) {
       append(Futures.await(encoding.remove()), out);
     }
     encoding.add(CompletableFuture.supplyAsync(() -> encode(copied, rows)));

@@ -36,6 +36,11 @@ public record Place(String text) {
     return part(3);
   }
 
+  /** What the keys in this folder start with. */
+  String prefix() {
+    return key().isEmpty() ? "" : key() + "/";
+  }
+
   private String part(int group) {
     Matcher url = URL.matcher(text);
     if (!url.matches()) {

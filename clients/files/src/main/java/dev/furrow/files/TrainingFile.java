@@ -31,6 +31,7 @@ public final class TrainingFile implements AutoCloseable {
   private final Map<String, String> notes = new TreeMap<>();
   private final boolean hasLabels;
   private @Nullable Duck duck;
+  private long memory = Runtime.getRuntime().maxMemory() / 2;
 
   public TrainingFile(LabelFile labels, Path target, List<Field> added) {
     this(labels, target, added, false);
@@ -84,6 +85,12 @@ public final class TrainingFile implements AutoCloseable {
     return duck;
   }
 
+  /** Leaves memory for so many files in all, which are written at once. */
+  public TrainingFile oneOf(int files) {
+    memory /= files;
+    return this;
+  }
+
   /** Puts a text into the file's metadata, if that is Parquet without reasons. */
   public void note(String key, String text) {
     notes.put(key, text);
@@ -130,7 +137,7 @@ public final class TrainingFile implements AutoCloseable {
   private long encode(Supplier<byte @Nullable []> pieces) {
     ParquetPieces parquet =
         new ParquetPieces(
-            added, () -> pieces.get() instanceof byte[] next ? new ArrowPiece(next) : null);
+            added, () -> pieces.get() instanceof byte[] next ? new ArrowPiece(next) : null, memory);
     if (!hasLabels) {
       return output.write(draft -> parquet.write(draft, notes));
     }
@@ -144,10 +151,10 @@ public final class TrainingFile implements AutoCloseable {
   }
 
   private long copy(Supplier<byte @Nullable []> pieces) {
-    try (BufferAllocator memory = new RootAllocator();
-        ArrowPieces arriving = new ArrowPieces(memory, pieces, this::requireExact);
-        ArrowArrayStream stream = ArrowArrayStream.allocateNew(memory)) {
-      Data.exportArrayStream(memory, arriving, stream);
+    try (BufferAllocator buffers = new RootAllocator();
+        ArrowPieces arriving = new ArrowPieces(buffers, pieces, this::requireExact);
+        ArrowArrayStream stream = ArrowArrayStream.allocateNew(buffers)) {
+      Data.exportArrayStream(buffers, arriving, stream);
       duck().register("arriving", stream);
       return output.write(
           duck(),

@@ -78,6 +78,10 @@ final class TableChanges {
           source.name(),
           "`load_every` can't be given during an upgrade; run `furrow upgrade finish` first");
     }
+    if (before == null && source.name().equals("decisions") && deliberation.since(Level.V0_7)) {
+      plan.conflicts(
+          source.name(), "an export knows the decision log by that name; choose another");
+    }
     if (before == null) {
       edits.add("created as a source of " + table.schema().entityColumn());
     } else if (!before.team().equals(table.team())) {

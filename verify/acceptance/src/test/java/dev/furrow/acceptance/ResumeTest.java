@@ -83,6 +83,28 @@ class ResumeTest {
     }
   }
 
+  @Test
+  void aChunkThatCameTwiceStandsInForNoneThatNeverCame() {
+    Owner owner = Owner.of(CLUSTER);
+    Cli cli = CLUSTER.cli();
+    try (FurrowClient client = owner.client()) {
+      owner.apply(
+          "views: [{name: ranks, version: 1, team: cards, entity: borrower, time: at, features: {rank: long}}]");
+      String chunk = "borrower,at,rank\n1,2026-03-01T09:00:00Z,4\n";
+      Path file = cli.write("c.csv", chunk + "2,2026-03-01T09:00:00Z,5\n");
+      var named = new LoadRequest.File("c.csv", InputFile.list(List.of(file)).getFirst().sha256());
+      long id = client.begin(LoadRequest.patch("ranks@v1").withFiles(List.of(named))).id();
+      for (int run = 0; run < 2; run++) {
+        cli.text("loads", "stage", id, cli.write("chunk.csv", chunk));
+      }
+
+      for (int stated : List.of(2, 3)) {
+        cli.refusal("loads", "publish", id, "--rows", stated);
+        assertThat(cli.refusal("loads", "resume", id, file)).contains("a chunk never arrived");
+      }
+    }
+  }
+
   /** An earlier release sealed loads with no count at all. */
   @Test
   void aSealedLoadGetsItsCountFromItsFiles() {

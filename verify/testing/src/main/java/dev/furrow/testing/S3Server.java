@@ -189,6 +189,7 @@ public final class S3Server implements AutoCloseable {
   public void put(String key, String text) {
     try {
       HttpURLConnection put = call("PUT", filer, BUCKET_PATH + key.replace(" ", "%20"));
+      put.setReadTimeout((int) TO_START.toMillis()); // The first may wait for the volume server.
       put.setDoOutput(true);
       put.getOutputStream().write(text.getBytes(UTF_8));
       put.getInputStream().close();

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -104,13 +105,17 @@ final class ArrowPage {
     return textBytes + (long) Long.BYTES * rows * columns.length;
   }
 
-  byte[] stream() {
+  /**
+   * @param cursor the next page's, or empty after the last. It goes in the body, since a gateway
+   *     may drop a header.
+   */
+  byte[] stream(String cursor) {
     assert next == 0 : "a row is unfinished";
     ArrowLayout layout = new ArrowLayout(rows);
     List<Column> all = List.of(columns);
     all.forEach(column -> column.layOut(layout));
     return layout.stream(
-        new Schema(all.stream().map(Column::described).toList()),
+        new Schema(all.stream().map(Column::described).toList(), Map.of("furrow.next", cursor)),
         (_, places) -> all.forEach(column -> column.fill(places)));
   }
 

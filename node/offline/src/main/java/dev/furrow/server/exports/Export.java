@@ -30,6 +30,10 @@ record Export(
     String target, @Micros long asOf, @Micros long from, @Micros long to, boolean versions) {
   static final String DECISIONS = "decisions";
 
+  // Up to 0.6.0 a source could take that name too. These tell the two apart.
+  private static final String THE_LOG = "log:" + DECISIONS;
+  private static final String THE_SOURCE = "source:" + DECISIONS;
+
   private static final List<Field> OF_DECISIONS =
       Stream.concat(
               Stream.of(
@@ -46,7 +50,7 @@ record Export(
     }
   }
 
-  /** Null for the decisions. A source of that name goes first. */
+  /** Null for the decisions. */
   @Nullable Table tableIn(Catalog catalog) {
     if (catalog.findTable(target) == null
         && catalog.views().stream().anyMatch(view -> view.id().toString().equals(target))) {
@@ -54,7 +58,16 @@ record Export(
           target
               + " stores no rows; export what it reads, or build a training set of its features");
     }
-    return target.equals(DECISIONS) ? catalog.findTable(target) : catalog.table(target);
+    if (target.equals(DECISIONS) && catalog.findTable(DECISIONS) != null) {
+      throw FurrowException.refused(
+          "a source has the name of the decision log; export %s or %s"
+              .formatted(THE_LOG, THE_SOURCE));
+    }
+    return switch (target) {
+      case DECISIONS, THE_LOG -> null;
+      case THE_SOURCE -> catalog.table(DECISIONS);
+      default -> catalog.table(target);
+    };
   }
 
   /** The event times that it has. Throws GONE if it names any that a retention has ended. */

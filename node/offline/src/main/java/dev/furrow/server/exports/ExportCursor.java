@@ -25,10 +25,15 @@ record ExportCursor(long first, long last, @Nullable EntityKey within, long time
 
   static ExportCursor decode(String text) {
     try {
-      return Json.read(Base64.getUrlDecoder().decode(text), ExportCursor.class);
+      if (Json.read(Base64.getUrlDecoder().decode(text), ExportCursor.class)
+              instanceof ExportCursor cursor
+          && Long.compareUnsigned(cursor.first, cursor.last) <= 0) {
+        return cursor;
+      }
     } catch (IllegalArgumentException | JacksonException _) {
-      throw FurrowException.badInput(
-          "cursor must be one of the export's, or the Furrow-Next of a page");
+      // As for any other text that is no cursor.
     }
+    throw FurrowException.badInput(
+        "cursor must be one of the export's, or the Furrow-Next of a page");
   }
 }

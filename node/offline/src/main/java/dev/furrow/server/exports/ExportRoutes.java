@@ -2,14 +2,12 @@ package dev.furrow.server.exports;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Restrictions;
 import dev.furrow.catalog.access.Role;
-import dev.furrow.catalog.models.Model;
-import dev.furrow.catalog.tables.GapStanding;
 import dev.furrow.catalog.tables.Table;
-import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
@@ -19,7 +17,6 @@ import dev.furrow.core.Json;
 import dev.furrow.core.Level;
 import dev.furrow.core.Micros;
 import dev.furrow.core.ShardMap;
-import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.server.audit.DecisionRoutes;
 import dev.furrow.server.decisions.Decision;
@@ -81,18 +78,12 @@ public final class ExportRoutes implements RouteGroup {
   /**
    * @param fields how many columns are the table's own. A page takes it, since the table may gain
    *     some.
-   * @param gaps those of the stream that touch the range
-   * @param uncovered the event times in the range for which nothing says that the table has every
-   *     row
-   * @param withheld the models whose decisions are left out, since their inputs are restricted
    */
   private record Outline(
       @Micros long asOf,
       int fields,
       List<Field> columns,
-      List<GapStanding> gaps,
-      List<TimeRange> uncovered,
-      List<String> withheld,
+      @JsonUnwrapped Shortfall lacks,
       List<String> cursors) {}
 
   private record Ask(Actor recipient, Export export, int fields, ExportCursor cursor) {}
@@ -102,6 +93,7 @@ public final class ExportRoutes implements RouteGroup {
   private final Disclosures disclosures;
   private final DecisionRoutes decisions;
   private final ShardCall<byte[], byte[]> inShard;
+  private final Shortfalls shortfalls;
   private final Room memory =
       new Room(
           Math.max(PageReader.BYTES, Runtime.getRuntime().maxMemory() / 16),
@@ -118,6 +110,7 @@ public final class ExportRoutes implements RouteGroup {
     this.disclosures = disclosures;
     this.decisions = decisions;
     inShard = calls.cancellable("export", ShardCalls.Pace.BACKGROUND, this::readHere);
+    shortfalls = new Shortfalls(timeline, calls);
   }
 
   @Override
@@ -132,24 +125,7 @@ public final class ExportRoutes implements RouteGroup {
     Export export =
         checked(order.at(order.asOf() == Times.NEVER ? now : order.asOf()), request.actor());
     Catalog catalog = timeline.catalog();
-    TimeRange range = export.rangeIn(catalog);
-    List<GapStanding> gaps = List.of();
-    List<TimeRange> uncovered = List.of();
-    List<String> withheld = List.of();
-    if (export.tableIn(catalog) instanceof Table table) {
-      TableHistory history = catalog.history(table.id());
-      gaps =
-          history.standings(export.asOf()).stream()
-              .filter(gap -> gap.touches(range.from(), range.to() - 1))
-              .toList();
-      uncovered = history.coverage(export.asOf()).gaps(range);
-    } else {
-      withheld =
-          catalog.models().stream()
-              .filter(model -> !Restrictions.onInputs(catalog, model).admit(request.actor()))
-              .map(Model::name)
-              .toList();
-    }
+    Shortfall lacks = shortfalls.of(export, request.actor(), now);
     ShardMap map = timeline.shardMap();
     List<String> cursors =
         map.inHashOrder().stream()
@@ -157,14 +133,7 @@ public final class ExportRoutes implements RouteGroup {
             .map(hashes -> ExportCursor.from(hashes.first(), hashes.last()).encode())
             .toList();
     int fields = export.columnsIn(catalog).size();
-    return new Outline(
-        export.asOf(),
-        fields,
-        columns(export, catalog, fields),
-        gaps,
-        uncovered,
-        withheld,
-        cursors);
+    return new Outline(export.asOf(), fields, columns(export, catalog, fields), lacks, cursors);
   }
 
   private Export checked(Export export, Actor actor) {
@@ -296,6 +265,7 @@ public final class ExportRoutes implements RouteGroup {
     if (!export.rangeIn(timeline.catalog()).equals(export.rangeIn(catalog))) {
       throw FurrowException.unavailable("the table's retention has just moved on");
     }
+    String next = reader.next() instanceof ExportCursor cursor ? cursor.encode() : "";
     byte[] stream;
     if (page instanceof TablePage rows) {
       Table table = requireNonNull(export.tableIn(catalog));
@@ -303,13 +273,12 @@ public final class ExportRoutes implements RouteGroup {
       disclosures.recordAll(
           new Grant(ask.recipient(), Way.EXPORT, restrictions, export.asOf()),
           rows.entities().stream());
-      stream = rows.stream();
+      stream = rows.stream(next);
     } else {
       ArrowPage shown = new ArrowPage(columns(export, catalog, ask.fields()));
       addDecisions(shown, ask.recipient(), ((PageReader.WholeRows) page).all);
-      stream = shown.stream();
+      stream = shown.stream(next);
     }
-    String next = reader.next() instanceof ExportCursor cursor ? cursor.encode() : "";
     return new Bytes.Writer(stream.length + next.length() + 16)
         .string(next)
         .sized(stream)

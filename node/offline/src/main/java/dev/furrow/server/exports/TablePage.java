@@ -87,7 +87,7 @@ final class TablePage implements PageReader.Page {
     return entities;
   }
 
-  byte[] stream() {
-    return columns.stream();
+  byte[] stream(String next) {
+    return columns.stream(next);
   }
 }

@@ -78,11 +78,14 @@ class RejectMarksTest {
       IntStream.range(2, 6).forEach(borrower -> topic.send(0, badAmount(event(borrower))));
       accounts.awaitCaughtUp();
       assertThat(accounts.marked(6)).containsExactly(1, 2, 3, 4, 5);
+      assertThat(rejectsOfExport(accounts, hourAgo)).isEqualTo(5);
+      assertThat(rejectsOfExport(accounts, hourAgo + 1)).isZero();
 
       topic.send(List.of(event(2), new Event(3, 1, hourAgo, 100)));
       accounts.client.post("/v1/sources/resent/events", Json.MAPPER.readTree(event(4).json()));
       accounts.awaitCaughtUp();
       assertThat(accounts.marked(6)).containsExactly(1, 3, 5);
+      assertThat(rejectsOfExport(accounts, hourAgo)).isEqualTo(3);
     }
   }
 
@@ -391,6 +394,11 @@ class RejectMarksTest {
         assertThat(marked(limits, 2)).isEmpty();
       }
     }
+  }
+
+  private static int rejectsOfExport(Accounts accounts, long from) {
+    Map<String, ?> order = Map.of("target", accounts.name, "from", Times.format(from));
+    return accounts.client.post("/v1/exports", order).required("rejects").asInt();
   }
 
   private static void load(Limits limits, TimeRange range, String rows) {
