@@ -98,7 +98,7 @@ def test_a_reader_that_a_call_has_touched_is_refused(client: furrow.Client, view
 
 
 def test_a_relation_gives_all_its_rows_or_is_refused(client: furrow.Client, view: str) -> None:
-    peeked = duckdb.from_df(ROWS.drop_columns("amount").to_pandas()).project("*, 1 AS amount")
+    peeked = duckdb.from_arrow(ROWS.set_column(1, "at", pa.array([AT.isoformat()] * 2)))
     peeked.fetchone()
     assert client.patch(view, peeked, dry_run=True).added == 2
 
