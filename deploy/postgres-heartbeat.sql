@@ -18,6 +18,21 @@ CREATE TABLE IF NOT EXISTS furrow.followed (
   PRIMARY KEY (publication, schema_name, table_name)
 );
 
+-- Each heartbeat names the one before, so that a database which has gone back in time shows.
+CREATE TABLE IF NOT EXISTS furrow.last_beat (
+  is_only  boolean PRIMARY KEY DEFAULT true CHECK (is_only),
+  own      bigint NOT NULL, -- Its time in nanoseconds, or more, so that it rises.
+  previous bigint NOT NULL
+);
+INSERT INTO furrow.last_beat VALUES (true, extract(epoch FROM clock_timestamp()) * 1e9, 0)
+ON CONFLICT DO NOTHING;
+
+-- The heartbeat runs as whoever first ran this file, and another may have run it now.
+DO $$ BEGIN
+  EXECUTE format('ALTER TABLE furrow.last_beat OWNER TO %s',
+    (SELECT relowner::regrole FROM pg_class WHERE oid = 'furrow.followed'::regclass));
+END $$;
+
 -- It sends nothing. PostgreSQL refuses SET UNLOGGED for a table that a publication names, and a
 -- transaction that sets it and takes it back would look like a VACUUM FULL.
 DO $$ BEGIN
@@ -183,8 +198,16 @@ RETURNS pg_lsn LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_te
         = (heartbeat.publication, j.schema_name, j.table_name)
     AND (j.changes IS NOT NULL OR j.shape IS DISTINCT FROM j.old);
 
-  SELECT pg_logical_emit_message(true, jsonb_build_object('furrow',
-           coalesce(jsonb_object_agg(schema_name || '.' || table_name, changes), '{}'))::text, '')
+  -- The random part tells two histories apart, even while the clock is behind the last number.
+  UPDATE furrow.last_beat SET previous = own,
+    own = greatest(own, extract(epoch FROM clock_timestamp()) * 1e9) + 1 + (random() * 1e6)::bigint;
+
+  SELECT pg_logical_emit_message(true, jsonb_build_object(
+           'furrow', coalesce(jsonb_object_agg(schema_name || '.' || table_name, changes), '{}'),
+           'furrow_link', (
+             SELECT jsonb_build_object('own', own, 'previous', previous, 'history',
+               system_identifier || ' ' || left(pg_walfile_name(pg_current_wal_lsn()), 8))
+             FROM furrow.last_beat, pg_control_system()))::text, '')
   FROM furrow.followed f WHERE f.publication = heartbeat.publication;
 $$;
 

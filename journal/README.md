@@ -28,6 +28,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [reasons](reasons.md) | Reasons for a score |
 | | [monitors](monitors.md) | Monitors |
 | | [debezium-envelope](debezium-envelope.md) | Reading Debezium's envelope |
+| | [change-feed-proof](change-feed-proof.md) | A change feed is current only while it is proved |
 | | [unlogged-changes](unlogged-changes.md) | Changes that a database does not log |
 | | [flattened-feeds](flattened-feeds.md) | Retiring flattened change feeds |
 | Cluster | [timeline](timeline.md) | One Raft group as the clock, and a feed |
@@ -692,3 +693,10 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1777](bugs/1777-resume-publishes-half-a-load.md) | `loads resume` published 5,000 of 8,000 rows |
 | [1860](bugs/1860-two-names-of-a-field.md) | Under `renamed`, a record with both names kept whichever came last |
 | [1861](bugs/1861-spark-misses-columns.md) | Spark's writer missed a collated `DELETE`, and a field that was added during its shuffle |
+| [1700](bugs/1700-snapshot-undone-by-backlog.md) | Older changes undid the snapshot after a migration |
+| [1701](bugs/1701-composite-key-loses-rows.md) | A primary key of two columns lost rows |
+| [1702](bugs/1702-edited-reading-keeps-deleted-rows.md) | A mended time zone or path kept deleted rows |
+| [1703](bugs/1703-topic-without-its-snapshot.md) | A topic without its snapshot passed for an empty table |
+| [1704](bugs/1704-restored-database.md) | A database that went back in time kept its lost changes |
+| [1705](bugs/1705-clocks-and-positions-misorder.md) | A fast clock, a compressed log and a grown topic misordered changes |
+| [1706](bugs/1706-reload-counts-twice.md) | A table that was truncated and filled again counted twice |

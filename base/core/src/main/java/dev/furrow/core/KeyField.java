@@ -2,6 +2,7 @@ package dev.furrow.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.furrow.core.rows.TwinIds;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,7 @@ public record KeyField(int index, FieldType type, String entityType) {
     if (text == null || text.isEmpty()) {
       return Times.BEGINNING;
     }
+    text = isId() ? TwinIds.declared(text) : text;
     byte[] bytes = text.getBytes(UTF_8);
     int length = EntityKey.canonicalLength(bytes, 0, bytes.length);
     return keys.hasPlaceOf(EntityKey.hash(bytes, 0, length)) && bytes.length <= EntityKey.MAX_BYTES

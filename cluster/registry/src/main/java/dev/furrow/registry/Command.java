@@ -23,9 +23,12 @@ import dev.furrow.catalog.monitors.Monitor;
 import dev.furrow.catalog.monitors.MonitorAttempt;
 import dev.furrow.catalog.monitors.MonitorResult;
 import dev.furrow.catalog.shards.DiskRoom;
+import dev.furrow.catalog.shards.FeedKey;
+import dev.furrow.catalog.shards.FeedProof;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Salvage;
 import dev.furrow.catalog.shards.UsualFields;
+import dev.furrow.catalog.tables.FeedBreak;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
@@ -239,6 +242,20 @@ public sealed interface Command {
    * Says that every shard of a mirror has swept a snapshot or truncation from this time or later.
    */
   record ReportSwept(int tableId, @Micros long resetAt) implements Internal {}
+
+  /** Says how far a mirror's heartbeats are checked. From level 7 on. */
+  record ReportFeedProof(int tableId, FeedProof proof) implements Internal {}
+
+  /**
+   * Opens a gap for a break in that proof, unless a reset has made up for it. From level 7 on.
+   *
+   * @param lostAfter the table's rows were the database's until then
+   */
+  record ReportFeedBreak(int tableId, FeedBreak found, @Micros long lostAfter)
+      implements Internal {}
+
+  /** Says which columns a record of a mirror had in its key. From level 7 on. */
+  record ReportFeedKey(int tableId, FeedKey key) implements Internal {}
 
   /** Says what the records of a table's topic look like. */
   record ReportUsualFields(int tableId, UsualFields usual) implements Internal {}

@@ -374,7 +374,7 @@ final class GapRules {
   }
 
   /** A long detail is no reason to leave a loss unrecorded. */
-  private static String shortened(String detail) {
+  static String shortened(String detail) {
     return detail.substring(0, Math.min(detail.length(), MAX_DETAIL));
   }
 

@@ -106,6 +106,9 @@ final class Rules {
       case Command.RetireParent retire -> SplitRules.retire(deliberation, ledger, retire);
       case Command.ReportPartitions report -> PlacementRules.report(deliberation, report);
       case Command.ReportSwept report -> MirrorRules.report(deliberation, report);
+      case Command.ReportFeedProof report -> FeedBreaks.report(deliberation, report);
+      case Command.ReportFeedBreak report -> FeedBreaks.report(deliberation, report);
+      case Command.ReportFeedKey report -> FeedBreaks.report(deliberation, report);
       case Command.ReportMisKeying report -> PlacementRules.report(deliberation, report);
       case Command.ReportNamedFields report -> FieldRules.report(deliberation, report);
       case Command.ReportSparseField report -> GapRules.report(deliberation, report);

@@ -143,6 +143,7 @@ final class TableChanges {
         if (table.isMirror() && !before.isMirror()) {
           table = MirrorRules.begin(deliberation, table);
         }
+        FeedBreaks.judgeEdit(plan, before, table);
         GapRules.closeForOptionalFields(deliberation, table);
         if (table.hasFixedEntity() && !before.hasFixedEntity() && deliberation.since(Level.V0_4)) {
           GapRules.openForOldMoves(deliberation, before, table);

@@ -110,6 +110,7 @@ final class Availability {
   private final List<Subject> subjects;
   private volatile SuspectFields suspects = new SuspectFields(Catalog.EMPTY, List.of());
 
+  private volatile ResetEffect resets = ResetEffect.NONE;
   private volatile KeyReaders keyReaders = KeyReaders.NONE;
 
   Availability(Catalog catalog, List<Subject> subjects) {
@@ -146,6 +147,15 @@ final class Availability {
               .allMatch(need -> catalog.unnamedFields(need.tableId()).suspected().isEmpty());
       known = new SuspectFields(catalog, hasNone ? List.of() : subjects);
       suspects = known;
+    }
+    return known;
+  }
+
+  ResetEffect resets(Catalog catalog) {
+    ResetEffect known = resets;
+    if (!known.isFor(catalog)) {
+      known = new ResetEffect(catalog, groups);
+      resets = known;
     }
     return known;
   }

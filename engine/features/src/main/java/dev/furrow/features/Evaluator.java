@@ -232,6 +232,9 @@ public final class Evaluator {
           read, availability, simulation.availability(read.catalog()), ofMarks, asOf, snapshot);
     }
     availability.suspects(read.catalog()).mark(values, asOf);
+    availability
+        .resets(read.catalog())
+        .mark(values, modes, read.catalog(), reader, read.store(), served);
     read.requireStillKept(asOf);
     return markIfRestored(derive(read, simulation, asOf, snapshot), read.catalog(), asOf, snapshot);
   }

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,21 +20,39 @@ import org.jspecify.annotations.Nullable;
  * @param sweptSince when the last reset that is swept was sent, or {@link Times#BEGINNING}
  * @param steps how many it has taken, with all resets
  * @param changedAt the acceptance time of the last
+ * @param turns the acceptance times at which it became pending and ceased to be, by turns
  */
 public record ResetProgress(
     @Nullable ChangeStamp reset,
     Set<Integer> lanesRead,
     int laneCount,
-    boolean isPending,
     long sweptSince,
     long steps,
-    long changedAt) {
+    long changedAt,
+    List<Long> turns) {
   public static final ResetProgress NONE =
-      new ResetProgress(null, Set.of(), 0, false, Times.BEGINNING, 0, Times.BEGINNING);
+      new ResetProgress(null, Set.of(), 0, Times.BEGINNING, 0, Times.BEGINNING, List.of());
+
+  /** Whether the last reset is not swept yet. */
+  public boolean isPending() {
+    return turns.size() % 2 == 1;
+  }
+
+  public boolean wasPendingAt(long asOf) {
+    int place = Collections.binarySearch(turns, asOf);
+    return (place < 0 ? -place - 1 : place + 1) % 2 == 1;
+  }
+
+  /** Two turns at one instant come to nothing. */
+  private List<Long> turnedAt(long at) {
+    return !turns.isEmpty() && turns.getLast() == at
+        ? List.copyOf(turns.subList(0, turns.size() - 1))
+        : Stream.concat(turns.stream(), Stream.of(at)).toList();
+  }
 
   /** Whether the shard has all the rows that outlive the reset, so that the others may go. */
   public boolean isDueForSweep() {
-    return isPending
+    return isPending()
         && laneCount > 0
         && IntStream.range(0, laneCount).allMatch(lanesRead::contains);
   }
@@ -46,17 +67,18 @@ public record ResetProgress(
   }
 
   public ResetProgress begun(ChangeStamp next, long at) {
-    return new ResetProgress(next, Set.of(), 0, true, sweptSince, steps + 1, at);
+    return new ResetProgress(
+        next, Set.of(), 0, sweptSince, steps + 1, at, isPending() ? turns : turnedAt(at));
   }
 
   public ResetProgress read(int lane, int among, long at) {
     Set<Integer> lanes = new HashSet<>(lanesRead);
     lanes.add(lane);
-    return new ResetProgress(reset, lanes, among, isPending, sweptSince, steps + 1, at);
+    return new ResetProgress(reset, lanes, among, sweptSince, steps + 1, at, turns);
   }
 
   public ResetProgress swept(long at) {
     return new ResetProgress(
-        reset, Set.of(), 0, false, requireNonNull(reset).sentAt(), steps + 1, at);
+        reset, Set.of(), 0, requireNonNull(reset).sentAt(), steps + 1, at, turnedAt(at));
   }
 }

@@ -104,6 +104,9 @@ public interface StoreReader {
   /** Has the slices of the last {@link #events} show their rows without some keys. */
   int nullKeys(NulledKeys nulled);
 
+  /** Whether a mirror had begun a reset by then, and not swept it. */
+  boolean isAmidReset(ShardStore store, int tableId, Sight sight);
+
   /** Whether a record of one of the store's entities was ever rejected. It reads nothing. */
   boolean keepsRejectMarks(ShardStore store);
 

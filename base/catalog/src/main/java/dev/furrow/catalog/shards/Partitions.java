@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     keyed_by_entity} until it is declared anew
  * @param cutOffAt when each reader that can't reach the brokers last said so
  * @param topicId of the topic that has this count; absent in older records
+ * @param proof of a mirror, from level 7 on
+ * @param key the same
  */
 public record Partitions(
     int tableId,
@@ -36,7 +38,9 @@ public record Partitions(
     @Micros long misKeyedAt,
     UsualFields usual,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> cutOffAt,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String topicId) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String topicId,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FeedProof proof,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FeedKey key) {
   public Partitions {
     owners = Collections.unmodifiableMap(new TreeMap<>(owners));
     // Older records have none of these.
@@ -58,36 +62,114 @@ public record Partitions(
         Times.NEVER,
         UsualFields.UNKNOWN,
         Map.of(),
+        null,
+        null,
         null);
   }
 
   public Partitions withCount(int count, @Nullable String topicId) {
     return new Partitions(
-        tableId, count, owners, trials, proven, demand, misKeyedAt, usual, cutOffAt, topicId);
+        tableId,
+        count,
+        owners,
+        trials,
+        proven,
+        demand,
+        misKeyedAt,
+        usual,
+        cutOffAt,
+        topicId,
+        proof,
+        key);
   }
 
   public Partitions withReaders(
       Map<Integer, String> owners, Map<Integer, String> trials, Map<String, Long> proven) {
     Demand next = owners.equals(this.owners) ? demand : demand.withoutLoads();
     return new Partitions(
-        tableId, count, owners, trials, proven, next, misKeyedAt, usual, cutOffAt, topicId);
+        tableId,
+        count,
+        owners,
+        trials,
+        proven,
+        next,
+        misKeyedAt,
+        usual,
+        cutOffAt,
+        topicId,
+        proof,
+        key);
   }
 
   /** Takes in how much of a core, in percent, an owner spends on reading. */
   public Partitions withLoad(String node, int load, Level level) {
     Demand next = demand.with(node, load, Set.copyOf(owners.values()), level);
     return new Partitions(
-        tableId, count, owners, trials, proven, next, misKeyedAt, usual, cutOffAt, topicId);
+        tableId,
+        count,
+        owners,
+        trials,
+        proven,
+        next,
+        misKeyedAt,
+        usual,
+        cutOffAt,
+        topicId,
+        proof,
+        key);
   }
 
   public Partitions withMisKeyedAt(long time) {
     return new Partitions(
-        tableId, count, owners, trials, proven, demand, time, usual, cutOffAt, topicId);
+        tableId, count, owners, trials, proven, demand, time, usual, cutOffAt, topicId, proof, key);
   }
 
   public Partitions withUsual(UsualFields usual) {
     return new Partitions(
-        tableId, count, owners, trials, proven, demand, misKeyedAt, usual, cutOffAt, topicId);
+        tableId,
+        count,
+        owners,
+        trials,
+        proven,
+        demand,
+        misKeyedAt,
+        usual,
+        cutOffAt,
+        topicId,
+        proof,
+        key);
+  }
+
+  public Partitions withProof(FeedProof next) {
+    return new Partitions(
+        tableId,
+        count,
+        owners,
+        trials,
+        proven,
+        demand,
+        misKeyedAt,
+        usual,
+        cutOffAt,
+        topicId,
+        next,
+        key);
+  }
+
+  public Partitions withKey(FeedKey next) {
+    return new Partitions(
+        tableId,
+        count,
+        owners,
+        trials,
+        proven,
+        demand,
+        misKeyedAt,
+        usual,
+        cutOffAt,
+        topicId,
+        proof,
+        next);
   }
 
   /** Takes in whether a reader reaches the brokers. */
@@ -95,7 +177,18 @@ public record Partitions(
     Map<String, Long> next = new TreeMap<>(cutOffAt);
     next.compute(node, (_, _) -> reaches ? null : time);
     return new Partitions(
-        tableId, count, owners, trials, proven, demand, misKeyedAt, usual, next, topicId);
+        tableId,
+        count,
+        owners,
+        trials,
+        proven,
+        demand,
+        misKeyedAt,
+        usual,
+        next,
+        topicId,
+        proof,
+        key);
   }
 
   /** Forgets the nodes that fail the test, and any partition that the topic does not have. */

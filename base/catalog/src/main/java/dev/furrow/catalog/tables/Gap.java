@@ -20,9 +20,16 @@ import org.jspecify.annotations.Nullable;
  * @param key what its finder calls it, so that finding it again records nothing new
  * @param versions what has been known of it, oldest first
  * @param closedAt when the missing rows had been streamed after all
+ * @param sentAt that of its last {@link FeedBreak}, or 0
  */
 public record Gap(
-    long id, int tableId, String key, Cause cause, List<Version> versions, @Micros long closedAt) {
+    long id,
+    int tableId,
+    String key,
+    Cause cause,
+    List<Version> versions,
+    @Micros long closedAt,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long sentAt) {
 
   /** How the key starts of a gap that marks every entity because of a few that are unknown. */
   public static final String UNTRACED = "untraced ";
@@ -62,7 +69,8 @@ public record Gap(
     MOVED("an earlier release took updates that may have left rows with their former entities"),
     MISREAD("an earlier release guessed at what some rows meant"),
     SNAPSHOT(
-        "the connector took another snapshot, which has no record of the rows deleted before it");
+        "the connector took another snapshot, which has no record of the rows deleted before it"),
+    BROKEN("nothing proves that its rows are still the database's");
 
     private final String words;
 
@@ -138,6 +146,10 @@ public record Gap(
     versions = List.copyOf(versions);
   }
 
+  public Gap(long id, int tableId, String key, Cause cause, List<Version> versions, long closedAt) {
+    this(id, tableId, key, cause, versions, closedAt, 0);
+  }
+
   /** How the key of a gap for a {@link Cause#DROPPED dropped} field starts. A number follows. */
   public static String droppedKey(String field) {
     return "dropped " + field.length() + " " + field + " ";
@@ -158,7 +170,7 @@ public record Gap(
   }
 
   /** When it got the range that it has. */
-  long lastGrewAt() {
+  private long lastGrewAt() {
     return versions.stream()
         .filter(version -> version.range().equals(latest().range()))
         .mapToLong(Version::since)
@@ -203,10 +215,19 @@ public record Gap(
   public Gap with(Version next) {
     List<Version> all = new ArrayList<>(versions);
     all.add(next);
-    return new Gap(id, tableId, key, cause, all, closedAt);
+    return new Gap(id, tableId, key, cause, all, closedAt, sentAt);
   }
 
   public Gap closed(long time) {
-    return new Gap(id, tableId, key, cause, versions, time);
+    return new Gap(id, tableId, key, cause, versions, time, sentAt);
+  }
+
+  public Gap sentAt(long time) {
+    return new Gap(id, tableId, key, cause, versions, closedAt, time);
+  }
+
+  /** Whether a snapshot or truncation that was sent at that time came after its cause. */
+  boolean precedes(long resetAt) {
+    return (cause == Cause.BROKEN ? sentAt : lastGrewAt()) < resetAt;
   }
 }

@@ -52,6 +52,7 @@ public final class LostTimes {
           REJECTS,
           RESTORE,
           RETIRED,
+          BROKEN,
           SNAPSHOT ->
           range.to() == Times.NEVER ? 0 : lastDated(table, range.to()) - range.to();
       // These stop no score, so their ranges have all the times that they concern.

@@ -196,7 +196,7 @@ public final class TableHistory {
     long since = requireNonNull(table.connector()).since();
     return gaps.stream()
         .filter(gap -> !gap.closed() && gap.cause() != Gap.Cause.UPGRADE)
-        .filter(gap -> gap.openedAt() <= since || gap.lastGrewAt() < resetAt)
+        .filter(gap -> gap.openedAt() <= since || gap.precedes(resetAt))
         .toList();
   }
 

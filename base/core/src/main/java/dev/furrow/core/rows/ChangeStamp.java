@@ -17,6 +17,8 @@ import java.util.function.IntToLongFunction;
  * @param high with the next two, the position in the database's log as one unsigned number
  * @param digest what the change adds to the sum of the {@linkplain Row#digest digests} of the rows
  *     that have its entity, time and id
+ * @param key 0 before level 7, which keeps the rules of then. Otherwise {@link #WHOLE_ID}, or a
+ *     hash of the further columns of the row's primary key.
  */
 public record ChangeStamp(
     Kind kind,
@@ -27,7 +29,8 @@ public record ChangeStamp(
     long high,
     long middle,
     long low,
-    long digest) {
+    long digest,
+    long key) {
   /** Their order is stored. */
   public enum Kind {
     /** An insertion, update or deletion, unless it is an {@link #INSERTION}. */
@@ -45,15 +48,29 @@ public record ChangeStamp(
     /** Says that the shard has had those for all rows, after the reset that was sent then. */
     SWEPT,
     /** A row of PostgreSQL's that is new at its place, where another may still have its id. */
-    INSERTION;
+    INSERTION,
+    /**
+     * A change of MySQL's or MariaDB's, from level 7 on. A compressed transaction gives one
+     * position to all of its changes.
+     */
+    BINLOG_CHANGE;
 
     /** Whether it has a place in the database's log. */
     public boolean isLogged() {
-      return this == CHANGE || this == INSERTION || this == TRUNCATION;
+      return this == CHANGE || this == INSERTION || this == BINLOG_CHANGE || this == TRUNCATION;
     }
   }
 
   public static final int OUT_OF_TURN = -1;
+
+  /** The key of a row that its entity, time and id tell from all others. */
+  public static final long WHOLE_ID = 1;
+
+  /** A key's lowest bits say what kind of columns it is of, and the others are of their values. */
+  private static final int SHAPE_BITS = 8;
+
+  /** The first cell has the key above the kind. */
+  private static final int KEY_SHIFT = 16;
 
   /** How many numbers it is stored as. */
   public static final int CELLS = 8;
@@ -73,12 +90,22 @@ public record ChangeStamp(
 
   /** One that has no place in the database's log. */
   public static ChangeStamp unlogged(Kind kind, boolean isOfView, long sentAt, long madeAt) {
-    return new ChangeStamp(kind, isOfView, OUT_OF_TURN, sentAt, madeAt, 0, 0, 0, 0);
+    return new ChangeStamp(kind, isOfView, OUT_OF_TURN, sentAt, madeAt, 0, 0, 0, 0, 0);
+  }
+
+  /**
+   * The {@link #key} of a row with further columns.
+   *
+   * @param shape the same for all rows of a table, until its primary key changes
+   */
+  public static long keyOf(int shape, long hashOfValues) {
+    return (hashOfValues >>> (KEY_SHIFT + SHAPE_BITS + 1) << SHAPE_BITS)
+        | (2 + Math.floorMod(shape, (1 << SHAPE_BITS) - 2));
   }
 
   /** The reverse of {@link #cells}. */
   public static ChangeStamp of(IntToLongFunction cell) {
-    long kind = cell.applyAsLong(0) >> 1;
+    long kind = (cell.applyAsLong(0) % (1 << KEY_SHIFT)) >> 1;
     if (kind < 0 || kind >= KINDS.size()) {
       throw RowCodec.damaged("an unknown kind of change");
     }
@@ -91,23 +118,42 @@ public record ChangeStamp(
         cell.applyAsLong(4),
         cell.applyAsLong(5),
         cell.applyAsLong(6),
-        cell.applyAsLong(7));
+        cell.applyAsLong(7),
+        cell.applyAsLong(0) >> KEY_SHIFT);
   }
 
   @SuppressWarnings("EnumOrdinal") // Kind promises its order.
   public long[] cells() {
     return new long[] {
-      kind.ordinal() << 1 | (isOfView ? 1 : 0), partition, sentAt, madeAt, high, middle, low, digest
+      key << KEY_SHIFT | kind.ordinal() << 1 | (isOfView ? 1 : 0),
+      partition,
+      sentAt,
+      madeAt,
+      high,
+      middle,
+      low,
+      digest
     };
   }
 
   public ChangeStamp inTurnOf(int itsPartition) {
-    return new ChangeStamp(kind, isOfView, itsPartition, sentAt, madeAt, high, middle, low, digest);
+    return new ChangeStamp(
+        kind, isOfView, itsPartition, sentAt, madeAt, high, middle, low, digest, key);
   }
 
   public ChangeStamp with(Kind itsKind, long itsDigest) {
     return new ChangeStamp(
-        itsKind, isOfView, partition, sentAt, madeAt, high, middle, low, itsDigest);
+        itsKind, isOfView, partition, sentAt, madeAt, high, middle, low, itsDigest, key);
+  }
+
+  public ChangeStamp keyed(long itsKey) {
+    return new ChangeStamp(
+        kind, isOfView, partition, sentAt, madeAt, high, middle, low, digest, itsKey);
+  }
+
+  /** Whether it is of another row, though with the same entity, time and id. */
+  public boolean isTwinOf(ChangeStamp other) {
+    return key > WHOLE_ID && key != other.key && (key ^ other.key) % (1 << SHAPE_BITS) == 0;
   }
 
   /** Whether every shard gets it. */
@@ -134,13 +180,16 @@ public record ChangeStamp(
   }
 
   public boolean repeats(ChangeStamp other) {
-    return isLogged() && kind == other.kind && compareInLog(other) == 0;
+    return isLogged() && kind == other.kind && !sharesPosition(other) && compareInLog(other) == 0;
   }
 
-  /** Whether it was read after another, from the same partition, and is not that one again. */
+  /**
+   * Whether it was read in turn after another, and is not that one again. Before level 7 that took
+   * the same partition, which a row leaves when its topic grows.
+   */
   public boolean followsInTurn(ChangeStamp other) {
     return partition != OUT_OF_TURN
-        && partition == other.partition
+        && (partition == other.partition || key != 0)
         && (!other.isLogged() || compareInLog(other) > 0);
   }
 
@@ -165,6 +214,9 @@ public record ChangeStamp(
    */
   public boolean replaces(ChangeStamp stored, boolean winsTie) {
     boolean cameLater = partition != OUT_OF_TURN && partition == stored.partition;
+    if (cameLater && sharesPosition(stored)) {
+      return true;
+    }
     int order =
         (isLogged() && stored.isLogged())
             ? compareInLog(stored)
@@ -176,11 +228,26 @@ public record ChangeStamp(
     if (wasMadeAfter(other) || other.wasMadeAfter(this)) {
       return Long.compare(madeAt, other.madeAt);
     }
-    return BY_POSITION.compare(this, other);
+    return sharesPosition(other) && sentAt != other.sentAt
+        ? Long.compare(sentAt, other.sentAt)
+        : BY_POSITION.compare(this, other);
   }
 
-  /** That holds even if positions have started anew, as after a failover. */
+  /** Then only the order of sending tells which came first. */
+  private boolean sharesPosition(ChangeStamp other) {
+    return kind == Kind.BINLOG_CHANGE
+        && other.kind == kind
+        && high == other.high
+        && middle == other.middle;
+  }
+
+  /**
+   * That holds even if positions have started anew, as after a failover. No change is made after it
+   * is sent, whatever a fast clock says.
+   */
   private boolean wasMadeAfter(ChangeStamp other) {
-    return madeAt > Math.max(other.madeAt, other.sentAt) + LONGEST_CLOCK_STEP;
+    boolean wasSentAfter = sentAt > other.sentAt + LONGEST_CLOCK_STEP;
+    return (wasSentAfter || (key == 0 && other.key == 0))
+        && madeAt > Math.max(other.madeAt, other.sentAt) + LONGEST_CLOCK_STEP;
   }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.TwinIds;
+import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,22 @@ public final class RowId implements Comparable<RowId> {
     return id instanceof Long number
         ? new RowId(number, null)
         : new RowId(0, id.toString().getBytes(UTF_8));
+  }
+
+  /** See {@link TwinIds}. */
+  public RowId twin(long key) {
+    return of(TwinIds.of(asText(), key));
+  }
+
+  /** The reverse. */
+  public RowId declared() {
+    if (text == null) {
+      return this;
+    }
+    String id = TwinIds.declared(asText());
+    return id.matches("0|-?[1-9]\\d{0,18}") && new BigInteger(id).bitLength() < Long.SIZE
+        ? of((Object) Long.parseLong(id))
+        : of(id);
   }
 
   public Row giveTo(Row row) {

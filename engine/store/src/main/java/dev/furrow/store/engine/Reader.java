@@ -8,6 +8,7 @@ import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.NotResidentException;
 import dev.furrow.store.NulledKeys;
+import dev.furrow.store.ResetProgress;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
@@ -442,6 +443,14 @@ public final class Reader implements StoreReader {
   @Override
   public boolean isOrderInDoubt() {
     return !wasCached && latest.isInDoubt();
+  }
+
+  @Override
+  public boolean isAmidReset(ShardStore store, int tableId, Sight sight) {
+    StoreTable table = ((FolderStore) store).tableAt(tableId, sight);
+    ResetProgress known = table.knownResets();
+    return table.has(Companion.RESETS)
+        && (known == null ? store.resetProgress(tableId) : known).wasPendingAt(sight.acceptedBy());
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.Loads;
+import dev.furrow.store.ResetProgress;
 import dev.furrow.store.Sight;
 import dev.furrow.store.block.Dictionaries;
 import dev.furrow.store.block.Part;
@@ -59,6 +60,7 @@ public final class StoreTable {
   private volatile List<Run> archivedRuns = List.of();
   private volatile long localFrom = Times.BEGINNING;
   private volatile CarriedRows carried = CarriedRows.NONE;
+  private volatile @Nullable ResetProgress resets;
   private long changes;
 
   /** Which of some parts may be seen by any sight that is past the last change of some loads. */
@@ -139,6 +141,15 @@ public final class StoreTable {
 
   public boolean has(Companion kind) {
     return companions.containsKey(kind);
+  }
+
+  /** What the notes of its resets come to, unless nobody has read them yet. */
+  public @Nullable ResetProgress knownResets() {
+    return resets;
+  }
+
+  public void knowResets(ResetProgress progress) {
+    resets = progress;
   }
 
   /** Whether it had had a reset by then, which ends what any earlier feed has left in doubt. */

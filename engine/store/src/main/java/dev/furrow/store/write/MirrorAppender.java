@@ -21,6 +21,7 @@ import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.StoreTable;
 import dev.furrow.store.table.Tables;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,14 @@ import org.jspecify.annotations.Nullable;
  * order of the rows nor their repeats matter, and no read needs to know of mirrors.
  */
 final class MirrorAppender {
+  private static final Comparator<Map.Entry<RowId, Standing>> BY_ID_AND_KEY =
+      Comparator.comparing(
+              (Map.Entry<RowId, Standing> each) ->
+                  each.getValue().stamp().key() > ChangeStamp.WHOLE_ID
+                      ? each.getKey().declared()
+                      : each.getKey())
+          .thenComparingLong(each -> each.getValue().stamp().key());
+
   private record Place(EntityKey entity, long time) {}
 
   /** The database's rows at one place. */
@@ -121,6 +130,20 @@ final class MirrorAppender {
     }
   }
 
+  /** An id belongs to the first row that had it here, even once that is deleted. */
+  private RowId idOf(int row, Rivalry here) {
+    RowId id = RowId.of(rows, row);
+    ChangeStamp stamp = rows.stamp(row);
+    if (stamp.key() <= ChangeStamp.WHOLE_ID || here.standings.isEmpty()) {
+      return id;
+    }
+    RowId twin = id.twin(stamp.key());
+    return here.standings.containsKey(twin)
+            || (here.standings.get(id) instanceof Standing first && stamp.isTwinOf(first.stamp()))
+        ? twin
+        : id;
+  }
+
   /**
    * Whether it is a change on the way to a snapshot that has yet to bring its row. Without it, a
    * row that it moves would count twice until the sweep.
@@ -131,12 +154,12 @@ final class MirrorAppender {
         && progress.isPending()
         && !progress.isDueForSweep()
         && rows.stamp(row).partition() != ChangeStamp.OUT_OF_TURN
-        && !(here.standings.get(RowId.of(rows, row)) instanceof Standing last
+        && !(here.standings.get(idOf(row, here)) instanceof Standing last
             && !last.stamp().precedes(reset));
   }
 
   private void change(int row, Rivalry here, @Nullable ChangeStamp reset) {
-    RowId id = RowId.of(rows, row);
+    RowId id = idOf(row, here);
     ChangeStamp stamp = rows.stamp(row);
     boolean isThere = !rows.isRetraction(row);
     Standing next = new Standing(stamp, isThere ? 1 : 0);
@@ -149,7 +172,7 @@ final class MirrorAppender {
       }
       // A row that is read again has no position, and must go on keeping out the repeats.
       if (stamp.kind() == ChangeStamp.Kind.REREAD_ROW && last.stamp().isLogged()) {
-        stamp = last.stamp();
+        stamp = last.stamp().keyed(stamp.key());
       }
       next = last.after(stamp, !isThere);
       if (stamp.repeats(last.stamp())) {
@@ -169,7 +192,7 @@ final class MirrorAppender {
       if (stamp.isOfView()) {
         lastChanges.put(placeOf(row), row);
       } else {
-        kept.add(rows, row);
+        keepAs(id, row);
       }
     } else if (next.rows() == 1 && digest != null) {
       long survivor = digest;
@@ -196,7 +219,17 @@ final class MirrorAppender {
     } else if (isOfView) {
       kept.addWithoutId(rows, version.row, MirrorNotes.linkOf(id));
     } else {
-      kept.add(rows, version.row);
+      keepAs(id, version.row);
+    }
+  }
+
+  private void keepAs(RowId id, int row) {
+    if (rows.stamp(row).key() <= ChangeStamp.WHOLE_ID || id.equals(RowId.of(rows, row))) {
+      kept.add(rows, row);
+    } else if (rows.isRetraction(row)) {
+      kept.add(id.giveTo(at(row, new Row(0))).retract());
+    } else {
+      kept.add(id.giveTo(at(row, rows.valuesOf(row))));
     }
   }
 
@@ -262,12 +295,11 @@ final class MirrorAppender {
 
   /** Of the rows that share an entity and a time, a view has the one with the greatest id. */
   private static @Nullable RowId served(Rivalry here) {
-    for (var each : here.standings.descendingMap().entrySet()) {
-      if (each.getValue().isThere()) {
-        return each.getKey();
-      }
-    }
-    return null;
+    return here.standings.entrySet().stream()
+        .filter(each -> each.getValue().isThere())
+        .max(BY_ID_AND_KEY)
+        .map(Map.Entry::getKey)
+        .orElse(null);
   }
 
   private Place placeOf(int row) {

@@ -20,9 +20,7 @@ import dev.furrow.store.table.StoreTable;
 import dev.furrow.store.table.Tables;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -40,7 +38,6 @@ final class Resets {
   private final Tables tables;
   private final Appender appender;
   private final Health health;
-  private final Map<Integer, ResetProgress> known = new HashMap<>();
 
   Resets(Tables tables, Appender appender, Health health) {
     this.tables = tables;
@@ -50,9 +47,15 @@ final class Resets {
 
   ResetProgress of(int tableId) {
     StoreTable table = tables.get(tableId);
-    return table.has(Companion.RESETS)
-        ? known.computeIfAbsent(tableId, _ -> recall(table))
-        : ResetProgress.NONE;
+    if (!table.has(Companion.RESETS)) {
+      return ResetProgress.NONE;
+    }
+    if (table.knownResets() instanceof ResetProgress known) {
+      return known;
+    }
+    ResetProgress recalled = recall(table);
+    table.knowResets(recalled);
+    return recalled;
   }
 
   /** Takes a stamp that is of the whole table. Each may come many times. */
@@ -103,7 +106,7 @@ final class Resets {
         LoadState.STREAMED,
         new RowBatch.Builder(TYPES).add(note).build(),
         acceptedAt);
-    known.put(tableId, after(before, stamp, lane, laneCount, acceptedAt));
+    tables.getOrCreate(tableId).knowResets(after(before, stamp, lane, laneCount, acceptedAt));
   }
 
   private static ResetProgress after(

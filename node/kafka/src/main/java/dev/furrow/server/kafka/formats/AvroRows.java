@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.furrow.core.FurrowException;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -64,7 +66,28 @@ final class AvroRows extends FramedRows {
         (bytes, offset, length) -> {
           begin(bytes, offset, length);
           return outline(type, "", 0);
+        },
+        (bytes, offset, length, row) -> {
+          begin(bytes, offset, length);
+          return spell(type, row, bytes, offset + length);
         });
+  }
+
+  private Map<String, String> spell(Schema record, @Nullable String row, byte[] bytes, int end)
+      throws IOException {
+    Map<String, String> columns = new LinkedHashMap<>();
+    for (Schema.Field field : record.getFields()) {
+      Schema declared = field.schema();
+      Schema type = declared.isUnion() ? declared.getTypes().get(in.readIndex()) : declared;
+      if (field.name().equals(row)) {
+        return spell(type, null, bytes, end);
+      }
+      int from = end - in.inputStream().available();
+      skip(type, 0);
+      int to = end - in.inputStream().available();
+      columns.put(field.name(), new String(bytes, from, to - from, ISO_8859_1));
+    }
+    return columns;
   }
 
   private void begin(byte[] bytes, int offset, int length) {

@@ -9,6 +9,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Level;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.RejectMark;
@@ -17,11 +18,13 @@ import dev.furrow.core.rows.RowChecks;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.RowReader.Scope;
 import dev.furrow.core.rows.TableSchema;
+import dev.furrow.core.rows.TwinIds;
 import dev.furrow.server.kafka.client.Assignment;
 import dev.furrow.server.kafka.rejects.Reject;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -34,8 +37,13 @@ public final class ChangeDecoder {
    *
    * @param stamp null if not even that can be read
    * @param rows those that can be read, whatever else is wrong. Each has its own stamp.
+   * @param keyColumns those of its key besides the entity, time and id, unless they are the usual
    */
-  public record Decoded(@Nullable ChangeStamp stamp, List<Row> rows, @Nullable Fault fault) {}
+  public record Decoded(
+      @Nullable ChangeStamp stamp,
+      List<Row> rows,
+      @Nullable Fault fault,
+      @Nullable List<String> keyColumns) {}
 
   /**
    * Why a record must be kept as a reject.
@@ -43,7 +51,12 @@ public final class ChangeDecoder {
    * @param entity the only one whose values may be wrong for it, if that is known
    * @param row the only one of its rows that may be, if that is known
    */
-  public record Fault(String reason, @Nullable EntityKey entity, @Nullable Row row) {
+  public record Fault(
+      String reason, @Nullable EntityKey entity, @Nullable Row row, boolean mayHaveTwin) {
+    Fault(String reason, @Nullable EntityKey entity, @Nullable Row row) {
+      this(reason, entity, row, false);
+    }
+
     public @Nullable RejectMark markFor(Reject reject, Table table, long readAt) {
       if (entity == null) {
         return null;
@@ -56,8 +69,11 @@ public final class ChangeDecoder {
           row == null ? Times.BEGINNING : row.eventTime(),
           row == null ? latest : row.eventTime(),
           reject.isDeletion(),
-          // A view's stored rows have no id, so another of that time would pass for this one.
-          row == null || !table.schema().hasIds() ? null : RejectMark.Identity.of(row),
+          // A view's stored rows have no id, so another of that time would pass for this one, as a
+          // twin would.
+          row == null || !table.schema().hasIds() || mayHaveTwin
+              ? null
+              : RejectMark.Identity.of(row),
           reject.provenance().writtenAt(),
           Times.NEVER,
           null);
@@ -83,12 +99,22 @@ public final class ChangeDecoder {
   private final Half before;
   private final Half after;
 
-  ChangeDecoder(Assignment assignment, @Nullable SchemaRegistry registry) {
+  /** Null before level 7. */
+  private final @Nullable RecordKeys keys;
+
+  ChangeDecoder(
+      Assignment assignment,
+      @Nullable SchemaRegistry registry,
+      @Nullable SchemaRegistry keyRegistry) {
     this.assignment = assignment;
     connector = requireNonNull(assignment.table().connector());
     schema = assignment.table().schema();
     before = half(BEFORE, registry);
     after = half(AFTER, registry);
+    keys =
+        assignment.level().isAtLeast(Level.V0_7)
+            ? new RecordKeys(assignment, registry, keyRegistry)
+            : null;
   }
 
   private Half half(String name, @Nullable SchemaRegistry registry) {
@@ -115,13 +141,22 @@ public final class ChangeDecoder {
     return after.whole;
   }
 
-  /**
-   * @param check throws BAD_INPUT for a new row that must not be stored
-   */
-  Decoded read(ByteBuffer value, Consumer<Row> check) {
+  /** See {@link RecordDecoder#change}. */
+  Decoded read(
+      @Nullable ByteBuffer key,
+      @Nullable List<String> usualKey,
+      ByteBuffer value,
+      Consumer<Row> check) {
     RecordOutline outline;
     Envelope envelope;
     ChangeStamp stamp;
+    Map<String, String> inKey = keys == null ? null : keys.undeclaredIn(key);
+    List<String> usual = keys == null || usualKey == null ? null : keys.undeclaredAmong(usualKey);
+    List<String> keyColumns =
+        inKey == null ? Objects.requireNonNullElse(usual, List.of()) : List.copyOf(inKey.keySet());
+    List<String> news = inKey == null || keyColumns.equals(usual) ? null : keyColumns;
+    long oldKey = 0;
+    long newKey = 0;
     try {
       RecordDecoder.requireNotTooLarge(value);
       outline = after.whole.outline(value);
@@ -130,8 +165,23 @@ public final class ChangeDecoder {
       requireRows(envelope);
       before.prepareFor(outline);
       after.prepareFor(outline);
+      if (keys != null) {
+        boolean isOfBinlog = stamp.kind() == ChangeStamp.Kind.CHANGE && envelope.isOfBinlog();
+        stamp =
+            stamp
+                .with(isOfBinlog ? ChangeStamp.Kind.BINLOG_CHANGE : stamp.kind(), 0)
+                .keyed(ChangeStamp.WHOLE_ID);
+        Map<String, String> given = Objects.requireNonNullElse(inKey, Map.of());
+        if (hasBefore(envelope)) {
+          oldKey = keys.hashOf(outline.rows().apply(BEFORE), BEFORE, keyColumns, given);
+        }
+        if (hasAfter(envelope)) {
+          newKey = keys.hashOf(outline.rows().apply(AFTER), AFTER, keyColumns, given);
+        }
+      }
     } catch (FurrowException e) {
-      return new Decoded(null, List.of(), new Fault(Reject.DELETION + reasonOf(e), null, null));
+      return new Decoded(
+          null, List.of(), new Fault(Reject.DELETION + reasonOf(e), null, null), null);
     }
     List<Row> rows = new ArrayList<>(2);
     Fault old = hasBefore(envelope) ? takeOld(envelope, outline.rows().apply(BEFORE), rows) : null;
@@ -140,23 +190,43 @@ public final class ChangeDecoder {
             ? was.digest()
             : 0;
     int retractions = rows.size();
-    Fault fresh = hasAfter(envelope) ? takeNew(outline.rows().apply(AFTER), check, rows) : null;
+    Fault fresh =
+        hasAfter(envelope) ? takeNew(envelope, outline.rows().apply(AFTER), check, rows) : null;
     for (int i = 0; i < rows.size(); i++) {
       Row row = rows.get(i);
-      boolean hasMoved = hasBefore(envelope) && !row.isRetraction();
+      if (!keyColumns.isEmpty() && row.idText().getBytes(UTF_8).length > TwinIds.LONGEST_ID) {
+        String reason =
+            "the id of a table whose key has further columns may have %d bytes"
+                .formatted(TwinIds.LONGEST_ID);
+        Fault tooLong = new Fault(reason, null, null);
+        return new Decoded(stamp, List.of(), tooLong, null);
+      }
+      boolean arrives = hasBefore(envelope) && !row.isRetraction() && envelope.mayShareIds();
       row.stamp(
-          stamp.with(
-              hasMoved ? envelope.kindOfArrival() : stamp.kind(),
-              i < retractions ? -lost : row.digest()));
+          stamp
+              .with(
+                  arrives ? ChangeStamp.Kind.INSERTION : stamp.kind(),
+                  i < retractions ? -lost : row.digest())
+              .keyed(i < retractions ? oldKey : newKey));
     }
-    if (rows.size() == 2 && isSameRow(rows.getFirst(), rows.getLast())) {
+    if (rows.size() == 2 && oldKey == newKey && isSameRow(rows.getFirst(), rows.getLast())) {
       rows.removeFirst();
-      rows.getFirst().stamp(stamp.with(stamp.kind(), rows.getFirst().digest() - lost));
+      rows.getFirst()
+          .stamp(stamp.with(stamp.kind(), rows.getFirst().digest() - lost).keyed(newKey));
     }
     if (old != null && fresh != null && !Objects.equals(old.entity, fresh.entity)) {
-      return new Decoded(stamp, rows, new Fault(old.reason, null, null));
+      return new Decoded(
+          stamp, rows, new Fault(old.reason, null, null), usual == null ? news : null);
     }
-    return new Decoded(stamp, rows, old != null ? old : fresh);
+    if ((old != null ? old : fresh) instanceof Fault(var reason, var entity, var row, var _)) {
+      // It may only have a new name for its id. But a replay needs the columns, if none are known.
+      return new Decoded(
+          stamp,
+          rows,
+          new Fault(reason, entity, row, !keyColumns.isEmpty()),
+          usual == null ? news : null);
+    }
+    return new Decoded(stamp, rows, null, news);
   }
 
   private static boolean hasBefore(Envelope envelope) {
@@ -212,14 +282,16 @@ public final class ChangeDecoder {
         && row.isBlank();
   }
 
-  private @Nullable Fault takeNew(ByteBuffer value, Consumer<Row> check, List<Row> rows) {
+  private @Nullable Fault takeNew(
+      Envelope envelope, ByteBuffer value, Consumer<Row> check, List<Row> rows) {
     try {
       if (!isSkipped(after, value)) {
         Row row = after.whole.read(value);
         if (row.fieldWith(UNAVAILABLE) >= 0) {
           throw RowChecks.inField(
               schema.fields().get(row.fieldWith(UNAVAILABLE)).name(),
-              "is a placeholder for a large value that the database did not log; add Debezium's ReselectColumnsPostProcessor to the connector");
+              "is a placeholder for a large value that the database did not log; %s, and have the connector take a new snapshot"
+                  .formatted(envelope.cure()));
         }
         check.accept(row);
         rows.add(row);

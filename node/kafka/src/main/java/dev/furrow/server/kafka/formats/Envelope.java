@@ -42,7 +42,7 @@ record Envelope(JsonNode tree) {
   ChangeStamp stamp(Connector connector) {
     Kind kind =
         switch (op()) {
-          case "c" -> kindOfArrival();
+          case "c" -> mayShareIds() ? Kind.INSERTION : Kind.CHANGE;
           case "u", "d" -> Kind.CHANGE;
           case "t" -> Kind.TRUNCATION;
           case "r" ->
@@ -68,12 +68,17 @@ record Envelope(JsonNode tree) {
         position[0],
         position[1],
         position[2],
+        0,
         0);
   }
 
-  /** The kind of a row that is inserted, or that an update gives another entity, time or id. */
-  Kind kindOfArrival() {
-    return text("connector").equals("postgresql") ? Kind.INSERTION : Kind.CHANGE;
+  boolean isOfBinlog() {
+    return text("connector").equals("mysql") || text("connector").equals("mariadb");
+  }
+
+  /** Whether a row may come to a place where another still has its id. */
+  boolean mayShareIds() {
+    return text("connector").equals("postgresql");
   }
 
   /**
@@ -93,15 +98,13 @@ record Envelope(JsonNode tree) {
     if (!isInLogOrder || !text("name").equals(connector.name())) {
       return null;
     }
-    return new Heartbeat(
-        madeAt(),
-        timeIn(tree),
-        !text("connector").equals("postgresql"),
-        text("connector").equals("postgresql")
-            ? Heartbeat.reportOn(
-                table -> connector.isOfTable(text("db") + "." + table),
-                tree.path("message").path("prefix").asString(""))
-            : inRow.get());
+    return text("connector").equals("postgresql")
+        ? Heartbeat.ofMessage(
+            madeAt(),
+            timeIn(tree),
+            table -> connector.isOfTable(text("db") + "." + table),
+            tree.path("message").path("prefix").asString(""))
+        : new Heartbeat(madeAt(), timeIn(tree), true, inRow.get(), null);
   }
 
   /** Oracle's own time is that of the statement. */

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -50,7 +51,13 @@ abstract class FramedRows {
     JsonNode read(byte[] bytes, int offset, int length) throws IOException;
   }
 
-  record Layout(Filler filler, Outliner outliner) {}
+  /** See {@link RecordFormat#columns}. */
+  interface Speller {
+    Map<String, String> read(byte[] bytes, int offset, int length, @Nullable String row)
+        throws IOException;
+  }
+
+  record Layout(Filler filler, Outliner outliner, Speller speller) {}
 
   private record Refusal(FurrowException cause, long since) {}
 
@@ -90,6 +97,15 @@ abstract class FramedRows {
     Layout layout = layoutOf(bytes, offset, length);
     try {
       return layout.outliner().read(bytes, offset + HEADER_BYTES, length - HEADER_BYTES);
+    } catch (IOException | RuntimeException e) {
+      throw mismatch();
+    }
+  }
+
+  final Map<String, String> columns(byte[] bytes, int offset, int length, @Nullable String row) {
+    Layout layout = layoutOf(bytes, offset, length);
+    try {
+      return layout.speller().read(bytes, offset + HEADER_BYTES, length - HEADER_BYTES, row);
     } catch (IOException | RuntimeException e) {
       throw mismatch();
     }

@@ -14,9 +14,25 @@ import tools.jackson.databind.JsonNode;
  * @param sentAt by the connector's clock
  * @param isRow whether it is the change of a table, as in any database but PostgreSQL
  * @param unlogged what it reports of a table; null if it should report on that, and does not
+ * @param link null unless the heartbeats name each other
  */
 public record Heartbeat(
-    long committedAt, long sentAt, boolean isRow, @Nullable List<Unlogged> unlogged) {
+    long committedAt,
+    long sentAt,
+    boolean isRow,
+    @Nullable List<Unlogged> unlogged,
+    @Nullable Link link) {
+  /**
+   * @param own the database's time in nanoseconds, or more, so that it rises
+   * @param previous that of the database's heartbeat before
+   * @param history the server's identifier and timeline
+   */
+  public record Link(long own, long previous, String history) {
+    public long previousAt() {
+      return previous / 1_000;
+    }
+  }
+
   /**
    * The last thing that may have changed rows without a record.
    *
@@ -26,18 +42,38 @@ public record Heartbeat(
   public record Unlogged(String column, long at, String what) {}
 
   /** Reads what {@code deploy/postgres-heartbeat.sql} emits. Others may send any text there. */
-  static @Nullable List<Unlogged> reportOn(Predicate<String> table, String prefix) {
+  static Heartbeat ofMessage(
+      long committedAt, long sentAt, Predicate<String> table, String prefix) {
+    try {
+      JsonNode message = Json.MAPPER.readTree(prefix);
+      return new Heartbeat(
+          committedAt,
+          sentAt,
+          false,
+          reportOn(table, message.path("furrow")),
+          linkIn(message.path("furrow_link")));
+    } catch (RuntimeException notOurs) {
+      return new Heartbeat(committedAt, sentAt, false, null, null);
+    }
+  }
+
+  private static @Nullable Link linkIn(JsonNode link) {
+    return link.isObject()
+        ? new Link(
+            link.required("own").longValue(),
+            link.required("previous").longValue(),
+            link.required("history").asString())
+        : null;
+  }
+
+  private static @Nullable List<Unlogged> reportOn(Predicate<String> table, JsonNode tables) {
     List<Unlogged> found = new ArrayList<>();
     boolean isFollowed = false;
-    try {
-      for (var each : Json.MAPPER.readTree(prefix).path("furrow").properties()) {
-        if (table.test(each.getKey())) {
-          isFollowed = true;
-          each.getValue().forEachEntry((column, change) -> found.add(unlogged(column, change)));
-        }
+    for (var each : tables.properties()) {
+      if (table.test(each.getKey())) {
+        isFollowed = true;
+        each.getValue().forEachEntry((column, change) -> found.add(unlogged(column, change)));
       }
-    } catch (RuntimeException notOurs) {
-      return null;
     }
     return isFollowed ? found : null;
   }

@@ -1,11 +1,16 @@
 package dev.furrow.server.kafka.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -18,6 +23,28 @@ final class ProtobufOutline {
 
   static JsonNode of(Descriptor type, CodedInputStream in) throws IOException {
     return message(type, in, 0);
+  }
+
+  /** See {@link RecordFormat#columns}. The stream began at that offset of those bytes. */
+  static Map<String, String> columns(
+      Descriptor type, @Nullable String row, CodedInputStream in, byte[] bytes, int offset)
+      throws IOException {
+    Map<String, String> columns = new LinkedHashMap<>();
+    type.getFields().forEach(field -> columns.put(field.getName(), ""));
+    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+      if (field != null && field.getName().equals(row)) {
+        var _ = in.pushLimit(in.readRawVarint32());
+        return columns(field.getMessageType(), null, in, bytes, offset);
+      }
+      int from = in.getTotalBytesRead();
+      skip(tag, in);
+      if (field != null) {
+        String text = new String(bytes, offset + from, in.getTotalBytesRead() - from, ISO_8859_1);
+        columns.put(field.getName(), text);
+      }
+    }
+    return columns;
   }
 
   private static ObjectNode message(Descriptor type, CodedInputStream in, int depth)

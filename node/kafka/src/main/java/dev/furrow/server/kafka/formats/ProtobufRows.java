@@ -41,6 +41,10 @@ final class ProtobufRows extends FramedRows {
         (bytes, offset, length) -> {
           CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
           return ProtobufOutline.of(messageType(schema.file(), in), in);
+        },
+        (bytes, offset, length, row) -> {
+          CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
+          return ProtobufOutline.columns(messageType(schema.file(), in), row, in, bytes, offset);
         });
   }
 

@@ -61,6 +61,7 @@ public final class RecordDecoder implements AutoCloseable {
 
   private final Assignment assignment;
   private final @Nullable SchemaRegistry registry;
+  private final @Nullable SchemaRegistry keyRegistry;
   private final LongSupplier present;
   private final RecordFormat whole;
   private final RecordFormat identity;
@@ -97,7 +98,12 @@ public final class RecordDecoder implements AutoCloseable {
         kafka.format() != KafkaSettings.Format.JSON
             ? new SchemaRegistry(kafka.schemaRegistry(), kafka.topic(), properties)
             : null;
-    changes = kafka.connector() == null ? null : new ChangeDecoder(assignment, registry);
+    keyRegistry =
+        registry != null && kafka.connector() != null
+            ? SchemaRegistry.ofKeys(kafka.schemaRegistry(), kafka.topic(), properties)
+            : null;
+    changes =
+        kafka.connector() == null ? null : new ChangeDecoder(assignment, registry, keyRegistry);
     whole =
         changes == null
             ? new RecordFormat(assignment, RowReader.Scope.ALL, registry)
@@ -206,11 +212,19 @@ public final class RecordDecoder implements AutoCloseable {
   /**
    * Takes the place of {@link #row} in a mirror.
    *
+   * @param usualKey the further columns of earlier records' keys, if any has been seen
    * @param check throws BAD_INPUT for a new row that must not be stored
    */
-  public ChangeDecoder.Decoded change(ByteBuffer value, long now, Consumer<Row> check) {
+  public ChangeDecoder.Decoded change(
+      @Nullable ByteBuffer key,
+      @Nullable List<String> usualKey,
+      ByteBuffer value,
+      long now,
+      Consumer<Row> check) {
     return requireNonNull(changes)
         .read(
+            key,
+            usualKey,
             value,
             row -> {
               requireTimely(row, now);
@@ -438,6 +452,9 @@ public final class RecordDecoder implements AutoCloseable {
   public void close() {
     if (registry != null) {
       registry.close();
+    }
+    if (keyRegistry != null) {
+      keyRegistry.close();
     }
   }
 

@@ -9,6 +9,7 @@ import dev.furrow.server.kafka.client.Assignment;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,18 @@ final class RecordFormat {
     int start = value.arrayOffset() + value.position();
     return new RecordOutline(
         framed.outline(value.array(), start, value.remaining()), _ -> value, null);
+  }
+
+  /**
+   * The members of a record or of one of its rows, in their order. Equal values have equal texts.
+   *
+   * @param value in JSON, the bytes that an outline gives for that row
+   */
+  Map<String, String> columns(ByteBuffer value, @Nullable String row) {
+    return framed == null
+        ? JsonColumns.of(value)
+        : framed.columns(
+            value.array(), value.arrayOffset() + value.position(), value.remaining(), row);
   }
 
   RowReader reader() {

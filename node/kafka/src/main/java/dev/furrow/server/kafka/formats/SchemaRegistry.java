@@ -66,11 +66,20 @@ public final class SchemaRegistry implements AutoCloseable {
   private long gaveUpAt = System.nanoTime() - REST_NANOS;
 
   public SchemaRegistry(@Nullable String url, String topic, Map<String, String> properties) {
+    this(url, topic, "-value", properties);
+  }
+
+  static SchemaRegistry ofKeys(@Nullable String url, String topic, Map<String, String> properties) {
+    return new SchemaRegistry(url, topic, "-key", properties);
+  }
+
+  private SchemaRegistry(
+      @Nullable String url, String topic, String part, Map<String, String> properties) {
     if (url == null || !url.matches("https?://[^?#@\\s]+")) {
       throw FurrowException.refused("the format needs a schema_registry such as https://host:8081");
     }
     this.url = url.replaceFirst("/+$", "");
-    subject = topic + "-value";
+    subject = topic + part;
     namesContext = this.url.matches(".*/contexts/[^/]+");
     login = properties.get(KafkaProperties.REGISTRY_LOGIN);
   }

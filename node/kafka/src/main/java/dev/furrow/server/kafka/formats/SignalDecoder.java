@@ -2,8 +2,10 @@ package dev.furrow.server.kafka.formats;
 
 import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings;
+import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.kafka.client.Assignment;
@@ -20,9 +22,10 @@ public final class SignalDecoder implements AutoCloseable {
    * A step of a whole snapshot.
    *
    * @param table the one that it is about, or else empty
+   * @param rows how many of those it has read, or 0 if it does not say
    */
   public record Notification(
-      String connector, String type, String table, boolean hasSucceeded, long at) {}
+      String connector, String type, String table, boolean hasSucceeded, long at, long rows) {}
 
   /**
    * One statement of DDL.
@@ -63,6 +66,18 @@ public final class SignalDecoder implements AutoCloseable {
   public @Nullable Heartbeat heartbeat(ByteBuffer value, Connector connector) {
     RecordOutline outline = format.outline(value);
     return new Envelope(outline.tree()).heartbeat(connector, () -> reportInRow(outline));
+  }
+
+  /** That of a record of the table's own topic, or null if its reader will reject it. */
+  public @Nullable ChangeStamp stamp(ByteBuffer value, Connector connector) {
+    try {
+      return new Envelope(format.outline(value).tree()).stamp(connector);
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.BAD_INPUT) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   /** Null if the heartbeat's row does not say when rows last may have changed unlogged. */
@@ -115,7 +130,8 @@ public final class SignalDecoder implements AutoCloseable {
         data.path("scanned_collection")
             .asString(data.path("current_collection_in_progress").asString("")),
         data.path("status").asString("").equals("SUCCEEDED"),
-        Envelope.micros(tree.path("timestamp")));
+        Envelope.micros(tree.path("timestamp")),
+        data.path("total_rows_scanned").asLong(0));
   }
 
   @Override

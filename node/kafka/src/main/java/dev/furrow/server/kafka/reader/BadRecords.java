@@ -7,6 +7,7 @@ import dev.furrow.core.Erasure;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Level;
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.server.kafka.client.LogSampler;
@@ -73,14 +74,20 @@ final class BadRecords {
     add(
         record,
         reason,
+        null,
         now,
         reject -> context.decoder().tracer().trace(reject, record.value(), watermark, now));
   }
 
-  void add(ConsumerRecord<ByteBuffer, ByteBuffer> record, ChangeDecoder.Fault fault, long now) {
+  void add(
+      ConsumerRecord<ByteBuffer, ByteBuffer> record,
+      ChangeDecoder.Fault fault,
+      @Nullable ChangeStamp stamp,
+      long now) {
     add(
         record,
         fault.reason(),
+        stamp == null ? null : stamp.inTurnOf(record.partition()),
         now,
         reject -> fault.markFor(reject, context.assignment().table(), now));
   }
@@ -88,6 +95,7 @@ final class BadRecords {
   private void add(
       ConsumerRecord<ByteBuffer, ByteBuffer> record,
       String reason,
+      @Nullable ChangeStamp stamp,
       long now,
       Function<Reject, @Nullable RejectMark> tracer) {
     long watermark = place.watermark(record.partition());
@@ -98,7 +106,7 @@ final class BadRecords {
     }
     Reject reject = Reject.of(record, source, reason);
     bytes += reject.value().length + reject.reason().length();
-    if ((isNoRow(record) ? reject : mark(reject, tracer.apply(reject), record, now))
+    if ((isNoRow(record) ? reject : mark(reject, tracer.apply(reject), stamp, record, now))
         instanceof Reject filing) {
       rejects.add(filing);
     }
@@ -117,6 +125,7 @@ final class BadRecords {
   private @Nullable Reject mark(
       Reject reject,
       @Nullable RejectMark traced,
+      @Nullable ChangeStamp stamp,
       ConsumerRecord<ByteBuffer, ByteBuffer> record,
       long now) {
     long watermark = place.watermark(record.partition());
@@ -148,7 +157,7 @@ final class BadRecords {
       return kept;
     }
     if (feeds.of(mark.entity().hash(), record) instanceof ShardFeed feed) {
-      feed.mark(mark, reject.provenance().key());
+      feed.mark(mark, reject.provenance().key(), stamp);
       return kept.markedBy(mark);
     }
     return null;

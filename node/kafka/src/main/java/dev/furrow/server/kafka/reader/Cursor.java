@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.reader;
 
+import dev.furrow.catalog.shards.FeedKey;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Erasure;
@@ -13,6 +14,7 @@ import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.Unlinkings;
 import dev.furrow.server.ingest.WriterHeartbeat;
+import dev.furrow.server.kafka.changes.ConnectorLag;
 import dev.furrow.server.kafka.client.Assignment;
 import dev.furrow.server.kafka.client.Fetches;
 import dev.furrow.server.kafka.client.LogSampler;
@@ -306,15 +308,28 @@ final class Cursor implements AutoCloseable {
       place.pass(record);
       return false;
     }
+    FeedKey usual = context.destination().feedKey();
     ChangeDecoder.Decoded change =
         context
             .decoder()
-            .change(record.value(), now, row -> fields.check(row, LogSampler.timeOf(record)));
+            .change(
+                record.key(),
+                usual == null ? null : usual.columns(),
+                record.value(),
+                now,
+                row -> fields.check(row, LogSampler.timeOf(record)));
     boolean isNew = false;
     boolean holdsLargeWrite = false;
     if (change.stamp() != null) {
       ChangeStamp stamp = change.stamp().inTurnOf(record.partition());
       connectorLag.note(stamp, now);
+      if (stamp.kind() == ChangeStamp.Kind.SNAPSHOT_ROW) {
+        context.watch().awaitSnapshotOf(stamp); // So no shard gets the row without the news of it.
+      }
+      if (change.keyColumns() instanceof List<String> columns) {
+        boolean isOfSnapshot = stamp.kind() == ChangeStamp.Kind.SNAPSHOT_ROW;
+        context.destination().noteFeedKey(new FeedKey(columns, stamp.sentAt(), isOfSnapshot));
+      }
       for (Row row : change.rows()) {
         if (feedOf(row.entityHash(), record) instanceof ShardFeed feed) {
           isNew |= give(feed, row.stamp(row.stamp().inTurnOf(record.partition())), record, now);
@@ -330,7 +345,7 @@ final class Cursor implements AutoCloseable {
     if (change.fault() == null) {
       bad.countGood(record);
     } else {
-      bad.add(record, change.fault(), now);
+      bad.add(record, change.fault(), change.stamp(), now);
     }
     place.pass(record);
     if (bad.isFull()) {

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.reader;
 
+import dev.furrow.catalog.shards.FeedKey;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Erasure;
@@ -9,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Where a reader puts what it reads. */
 interface Destination {
@@ -59,6 +61,14 @@ interface Destination {
   default boolean openFlattenedGap() {
     return true;
   }
+
+  /** A mirror's, as far as any reader has seen it. */
+  default @Nullable FeedKey feedKey() {
+    return null;
+  }
+
+  /** Returns once the catalog has it, with a gap if rows are stored under another. */
+  default void noteFeedKey(FeedKey seen) {}
 
   /** Returns once every later reader will know. */
   default void noteOtherKey() {}

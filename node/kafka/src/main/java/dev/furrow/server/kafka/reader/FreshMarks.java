@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka.reader;
 
 import dev.furrow.core.Times;
+import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.core.rows.Row;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * feed clears such a mark itself.
  */
 final class FreshMarks {
-  private record Keyed(RejectMark mark, long key) {}
+  private record Keyed(RejectMark mark, long key, @Nullable ChangeStamp stamp) {}
 
   private final Map<RejectMark.Identity, List<Keyed>> byRow = new HashMap<>();
 
@@ -31,11 +32,12 @@ final class FreshMarks {
 
   /**
    * @param key the hash of its record's
+   * @param stamp its record's, in a mirror
    */
-  void put(RejectMark mark, long key) {
+  void put(RejectMark mark, long key, @Nullable ChangeStamp stamp) {
     changes.add(mark.toRow());
     if (mark.row() != null) {
-      Keyed keyed = new Keyed(mark, key);
+      Keyed keyed = new Keyed(mark, key, stamp);
       byRow.computeIfAbsent(mark.row(), _ -> new ArrayList<>()).add(keyed);
       put.add(keyed);
     }
@@ -45,7 +47,9 @@ final class FreshMarks {
     if (!byRow.isEmpty() && byRow.get(RejectMark.Identity.of(row)) instanceof List<Keyed> marks) {
       Provenance record = row.provenance();
       for (Keyed one : List.copyOf(marks)) {
-        if (makesUp(record, one)) {
+        // Another partition may have an older change, which the shard will drop.
+        if (makesUp(record, one)
+            && (one.stamp() == null || row.stamp().replaces(one.stamp(), false))) {
           RejectMark mark = one.mark();
           changes.add(RejectMark.retraction(mark.entity(), mark.latest(), mark.recordId()));
           forget(one);

@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka.reader;
 
 import dev.furrow.core.FurrowException;
+import dev.furrow.server.kafka.changes.ConnectorWatch;
 import dev.furrow.server.kafka.client.Brokers;
 import java.util.Collection;
 import java.util.Comparator;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class ReaderStatus {
   private static final Logger LOG = LoggerFactory.getLogger(ReaderStatus.class);
   private static final String CONNECTION = "connection";
+  private static final String CONNECTOR = "connector";
   private static final String KEYING = "keying";
 
   private final String table;
@@ -46,6 +49,24 @@ public final class ReaderStatus {
     if (!text.equals(problems.put(subject, text))) {
       LOG.warn("{}: {}", table, text);
     }
+  }
+
+  ConnectorWatch.Problems ofConnector() {
+    return new ConnectorWatch.Problems() {
+      @Override
+      public void report(@Nullable String problem) {
+        if (problem == null) {
+          solved(CONNECTOR);
+        } else {
+          problem(CONNECTOR, problem);
+        }
+      }
+
+      @Override
+      public String explain(RuntimeException failure) {
+        return ReaderStatus.explain(failure);
+      }
+    };
   }
 
   void noteMisKeying() {

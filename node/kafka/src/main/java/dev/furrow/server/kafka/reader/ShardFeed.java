@@ -318,8 +318,8 @@ final class ShardFeed {
   }
 
   /** Takes the mark of a rejected record that it {@link #lacks}. */
-  void mark(RejectMark mark, long key) {
-    rejectMarks.put(mark, key);
+  void mark(RejectMark mark, long key, @Nullable ChangeStamp stamp) {
+    rejectMarks.put(mark, key, stamp);
   }
 
   /** Whether it has rows that its offsets do not cover yet. */

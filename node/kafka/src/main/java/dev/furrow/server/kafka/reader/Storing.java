@@ -1,6 +1,8 @@
 package dev.furrow.server.kafka.reader;
 
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.shards.FeedKey;
+import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.UsualFields;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.UnnamedFields;
@@ -9,6 +11,7 @@ import dev.furrow.core.Erasure;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
 import dev.furrow.registry.Command;
+import dev.furrow.registry.Result;
 import dev.furrow.server.ingest.NamedFields;
 import dev.furrow.server.kafka.client.Assignment;
 import dev.furrow.server.kafka.rejects.Quarantine;
@@ -21,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** The destination of a partition's owner: the shards, the quarantine and the table's gaps. */
 final class Storing implements Destination {
@@ -39,6 +43,9 @@ final class Storing implements Destination {
 
   private final Counter rowsRead;
   private boolean notedOtherKey;
+
+  /** The key before which a record with another has been reported. */
+  private @Nullable FeedKey precededKey;
 
   Storing(
       Timeline timeline,
@@ -111,6 +118,24 @@ final class Storing implements Destination {
     notedOtherKey = true;
     Command report = new Command.ReportUsualFields(table.id(), UsualFields.OTHER_KEYS);
     Futures.await(timeline.submit(Actor.CLUSTER, null, report));
+  }
+
+  @Override
+  public @Nullable FeedKey feedKey() {
+    return timeline.catalog().findPartitions(table.id()) instanceof Partitions topic
+        ? topic.key()
+        : null;
+  }
+
+  @Override
+  public void noteFeedKey(FeedKey seen) {
+    FeedKey known = feedKey();
+    // A backlog may have many records from before the key changed.
+    if (known == null || known.since() <= seen.since() || !known.equals(precededKey)) {
+      Command report = new Command.ReportFeedKey(table.id(), seen);
+      Futures.await(timeline.submit(Actor.CLUSTER, null, report)).result(Result.Done.class);
+      precededKey = known != null && known.since() > seen.since() ? known : null;
+    }
   }
 
   @Override

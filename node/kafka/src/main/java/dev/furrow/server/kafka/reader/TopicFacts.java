@@ -43,6 +43,9 @@ interface TopicFacts {
   /** A mirror's last snapshot. It is at least as new as the {@link #confirmations}. */
   @Nullable ChangeStamp snapshot();
 
+  /** Returns once that is the snapshot of such a row or a later one, or a gap says that none is. */
+  void awaitSnapshotOf(ChangeStamp row);
+
   /** Whether there is nothing to do before the next probes. */
   boolean isSettled();
 

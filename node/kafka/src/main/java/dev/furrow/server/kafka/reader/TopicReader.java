@@ -12,6 +12,7 @@ import dev.furrow.registry.Command;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.ingest.Present;
 import dev.furrow.server.ingest.WriterHeartbeat;
+import dev.furrow.server.kafka.changes.ConnectorWatch;
 import dev.furrow.server.kafka.client.Assignment;
 import dev.furrow.server.kafka.client.Brokers;
 import dev.furrow.server.kafka.client.Clients;
@@ -150,10 +151,13 @@ public final class TopicReader {
     try (Brokers brokers = new Brokers(brokerPool, clients, first.kafka().topic());
         ConnectorWatch connector =
             first.table().isMirror()
-                ? new ConnectorWatch(first, clients, properties, timeline::time, status)
+                ? new ConnectorWatch(first, clients, properties, timeline, status.ofConnector())
                 : null) {
       for (Assignment next = first;
-          !stopped && next != null && next.table().equals(first.table());
+          !stopped
+              && next != null
+              && next.table().equals(first.table())
+              && (connector == null || connector.suits(next));
           next = Assignment.of(localNode, timeline, tableId)) {
         Assignment assignment = next;
         if (guard.whyPaused(assignment.jobs()) != null) {

@@ -6,6 +6,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.StreamBeat;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
+import dev.furrow.server.kafka.changes.ConnectorWatch;
 import dev.furrow.server.kafka.client.Assignment;
 import dev.furrow.server.kafka.client.Brokers;
 import dev.furrow.server.kafka.client.Clients;
@@ -147,6 +148,11 @@ final class TopicWatch implements TopicFacts, AutoCloseable {
   @Override
   public @Nullable ChangeStamp snapshot() {
     return connector == null ? null : connector.snapshot();
+  }
+
+  @Override
+  public void awaitSnapshotOf(ChangeStamp row) {
+    Objects.requireNonNull(connector).awaitSnapshotOf(row);
   }
 
   @Override

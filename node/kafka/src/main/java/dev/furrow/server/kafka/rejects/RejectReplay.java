@@ -1,5 +1,7 @@
 package dev.furrow.server.kafka.rejects;
 
+import dev.furrow.catalog.shards.FeedKey;
+import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.ErrorCode;
@@ -158,8 +160,16 @@ public final class RejectReplay {
       Reject reject,
       FieldWatch fields,
       RowBatch.Builder changes) {
+    // A reject keeps only a hash of its key.
+    List<String> keyColumns =
+        timeline.catalog().findPartitions(table.id()) instanceof Partitions topic
+                && topic.key() instanceof FeedKey key
+            ? key.columns()
+            : null;
     ChangeDecoder.Decoded change =
         decoder.change(
+            null,
+            keyColumns,
             ByteBuffer.wrap(reject.value()),
             timeline.now(),
             row -> fields.check(row, reject.time()));

@@ -121,7 +121,12 @@ class EnvelopeTest {
       assertThat(decoder.undeclared()).as("none of the envelope's own").containsExactly("op");
       ChangeStamp stamp =
           decoder
-              .change(encode(encoding, change("d", OLD, "null", POSTGRES)), SENT * 1_000, _ -> {})
+              .change(
+                  null,
+                  null,
+                  encode(encoding, change("d", OLD, "null", POSTGRES)),
+                  SENT * 1_000,
+                  _ -> {})
               .stamp();
       assertThat(stamp)
           .isEqualTo(
@@ -134,7 +139,46 @@ class EnvelopeTest {
                   0,
                   77,
                   0,
-                  0));
+                  0,
+                  ChangeStamp.WHOLE_ID));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFurtherColumnOfTheKeyTellsRowsApart(Encoding encoding) throws IOException {
+    registry.put(
+        "/schemas/ids/5",
+        "{'type':'record','name':'Key','fields':[{'name':'id','type':'long'},{'name':'note','type':'string'}]}"
+            .replace('\'', '"'));
+    registry.put(
+        "/schemas/ids/6", "syntax = 'proto3'; message Key { int64 id = 1; string note = 2; }");
+    byte[] key =
+        switch (encoding) {
+          case JSON -> "Struct{id=4,note=a}".getBytes(UTF_8);
+          case WRAPPED_JSON ->
+              "{\"schema\":{},\"payload\":{\"id\":4,\"note\":\"a\"}}".getBytes(UTF_8);
+          case AVRO -> new byte[] {0, 0, 0, 0, 5, 8, 2, 'a'};
+          case PROTOBUF -> new byte[] {0, 0, 0, 0, 6, 0, 8, 4};
+        };
+    ByteBuffer renamed = encode(encoding, change("u", OLD, OLD.replace("'a'", "'b'"), POSTGRES));
+    ByteBuffer repriced = encode(encoding, change("u", OLD, OLD.replace("9000", "1"), POSTGRES));
+    try (RecordDecoder decoder = decoder(encoding)) {
+      var live = decoder.change(ByteBuffer.wrap(key), null, renamed, SENT * 1_000, _ -> {});
+      assertThat(live.keyColumns()).containsExactly("note");
+      ChangeStamp old = live.rows().getFirst().stamp();
+      assertThat(live.rows().getLast().stamp().isTwinOf(old)).isTrue();
+
+      var replayed = decoder.change(null, live.keyColumns(), repriced, SENT * 1_000, _ -> {});
+      assertThat(replayed.rows()).extracting(row -> row.stamp().key()).containsExactly(old.key());
+
+      Random random = new Random(1);
+      for (int i = 0; i < 2_000; i++) {
+        byte[] damaged = key.clone();
+        damaged[random.nextInt(5, key.length)] = (byte) random.nextInt();
+        assertThat(decoder.change(ByteBuffer.wrap(damaged), null, repriced, SENT * 1_000, _ -> {}))
+            .matches(change -> change.fault() != null || change.rows().size() == 1);
+      }
     }
   }
 
@@ -166,12 +210,12 @@ class EnvelopeTest {
   @EnumSource
   void aNotificationNamesItsTable(Encoding encoding) throws IOException {
     String json =
-        "{'type':'TABLE_SCAN_COMPLETED','aggregate_type':'Initial Snapshot','additional_data':{'connector_name':'db','scanned_collection':'public.payments','status':'SUCCEEDED'},'timestamp':5}";
+        "{'type':'TABLE_SCAN_COMPLETED','aggregate_type':'Initial Snapshot','additional_data':{'connector_name':'db','scanned_collection':'public.payments','status':'SUCCEEDED','total_rows_scanned':'12'},'timestamp':5}";
     try (SignalDecoder signals = new SignalDecoder(assignment(encoding), "notes", Map.of())) {
       assertThat(signals.notification(encode(encoding, json)))
           .isEqualTo(
               new SignalDecoder.Notification(
-                  "db", "TABLE_SCAN_COMPLETED", "public.payments", true, 5_000));
+                  "db", "TABLE_SCAN_COMPLETED", "public.payments", true, 5_000, 12));
       assertThat(signals.notification(UTF_8.encode("hello"))).isNull();
     }
   }
@@ -244,7 +288,7 @@ class EnvelopeTest {
   }
 
   private static String read(RecordDecoder decoder, ByteBuffer value) {
-    ChangeDecoder.Decoded change = decoder.change(value, SENT * 1_000, _ -> {});
+    ChangeDecoder.Decoded change = decoder.change(null, null, value, SENT * 1_000, _ -> {});
     List<String> words = new ArrayList<>();
     if (change.stamp() != null) {
       words.add(change.stamp().kind().name());
@@ -259,7 +303,7 @@ class EnvelopeTest {
               ? "-" + identity
               : "+%s=%s,%s".formatted(identity, rows.boxed(0, row), rows.boxed(1, row)));
     }
-    if (change.fault() instanceof ChangeDecoder.Fault(String reason, var entity, var _)) {
+    if (change.fault() instanceof ChangeDecoder.Fault(String reason, var entity, var _, var _)) {
       words.add("marks %s: %s".formatted(entity == null ? "all" : entity.text(), reason));
     }
     return String.join(" ", words);

@@ -197,6 +197,7 @@ class DatabaseModelTest {
                       shape == Shape.VIEW ? "id: id," : "",
                       isMended ? "sum: amount" : "",
                       Connectors.JSON)));
+      node.reportPartitions();
     }
 
     private String definition(String feed) {
@@ -383,7 +384,9 @@ class DatabaseModelTest {
               : List.of(rows.isEmpty() ? 0 : rows.getLast().amount());
       boolean lacksRows = hasLostRecords || spoilt.contains(borrower);
       // Such marks say nothing against the value, so it must be right all the same.
-      boolean mayBeMarked = erased.contains(borrower) || (mayAwaitSnapshot && !node.isWhole());
+      boolean mayBeMarked =
+          erased.contains(borrower)
+              || (mayAwaitSnapshot && (!node.isWhole() || node.isAmidReset()));
       boolean isRight = answer.isMarked() && lacksRows;
       isRight |= answer.values().equals(truth) && (!answer.isMarked() || mayBeMarked);
       assertThat(isRight)

@@ -45,6 +45,8 @@ class LoadMeterTest {
             Times.NEVER,
             UsualFields.UNKNOWN,
             Map.of(),
+            null,
+            null,
             null);
     List<Integer> reports = new ArrayList<>();
     for (int round = 0; round < 50 * seconds; round++) {

@@ -45,6 +45,7 @@ class MirrorRulesTest {
             topic, ModelDatabase.Dialect.POSTGRESQL, false, false, node::now, new ArrayList<>());
     node.follow(database::lastSnapshot, database::lastHeartbeat);
     node.define(source(MIRROR));
+    node.reportPartitions();
     database.change(null, new Payment(1, 7L, LAST_WEEK, 100));
     database.snapshot(false, () -> node.pass(Times.MILLISECOND));
     node.read(10);
@@ -67,6 +68,7 @@ class MirrorRulesTest {
             topic, ModelDatabase.Dialect.POSTGRESQL, false, false, node::now, new ArrayList<>());
     node.follow(database::lastSnapshot, database::lastHeartbeat);
     node.define(source(MIRROR));
+    node.reportPartitions();
     Payment first = new Payment(1, 7L, LAST_WEEK, 100);
     database.change(null, first);
     database.snapshot(false, () -> node.pass(Times.MILLISECOND));

@@ -3,6 +3,7 @@ package dev.furrow.server.kafka.reader;
 import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
+import dev.furrow.server.kafka.changes.SnapshotLog;
 import dev.furrow.server.kafka.formats.SignalDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -172,7 +173,7 @@ final class ModelDatabase {
     diary.add(type);
     long at = clock.getAsLong();
     notifications.add(
-        new SignalDecoder.Notification("db", type, table, true, at - at % Times.MILLISECOND));
+        new SignalDecoder.Notification("db", type, table, true, at - at % Times.MILLISECOND, 0));
   }
 
   @Nullable ChangeStamp lastSnapshot() {
@@ -226,7 +227,7 @@ final class ModelDatabase {
     return switch (dialect) {
       case POSTGRESQL -> "\"lsn\":" + at;
       case MYSQL ->
-          "\"file\":\"bin.%d\",\"pos\":%d,\"row\":%d".formatted(at / 10, 4 + at % 10 / 2, at % 2);
+          "\"file\":\"bin.%d\",\"pos\":%d,\"row\":%d".formatted(at / 10, 4 + at % 10, at % 2);
       case SQLSERVER ->
           "\"commit_lsn\":\"%08x:%08x:%04x\",\"change_lsn\":\"00000001:%08x:%04x\",\"event_serial_no\":1"
               .formatted(

@@ -268,12 +268,23 @@ final class OneShardNode implements AutoCloseable {
     promises = lastHeartbeat;
   }
 
+  void reportPartitions() {
+    submit(
+            now(),
+            new Command.ReportPartitions(table().id(), topic.partitions(), topicId.toString()))
+        .result(Result.class);
+  }
+
   void sweep() {
     sweeper.look(table(), 0);
   }
 
   long watermark() {
     return store.watermark(table().id(), now());
+  }
+
+  boolean isAmidReset() {
+    return store.resetProgress(table().id()).isPending();
   }
 
   boolean isWhole() {
@@ -504,6 +515,7 @@ final class OneShardNode implements AutoCloseable {
                   case "logStarts" -> logStarts;
                   case "reachedBy" -> Times.NEVER;
                   case "snapshot" -> snapshots.get();
+                  case "awaitSnapshotOf" -> null;
                   case "cameAfterErasure", "cameBy" -> false; // So timestamps decide.
                   case "oldest" -> new Position(topic.start((int) arguments[0]), 0);
                   default -> throw new UnsupportedOperationException(method.getName());

@@ -1,4 +1,4 @@
-package dev.furrow.server.kafka.reader;
+package dev.furrow.server.kafka.changes;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +25,6 @@ final class UnloggedChanges {
 
   /** By column, from when the table has read it. The whole table is the empty name. */
   private final Map<String, Long> readSince = new HashMap<>(Map.of("", Times.BEGINNING));
-
-  /** The connector's clock is at most this far ahead of the database's. */
-  private long skew = Long.MAX_VALUE;
 
   UnloggedChanges(Table table) {
     connector = requireNonNull(table.connector());
@@ -51,6 +49,11 @@ final class UnloggedChanges {
     statements.add(change);
   }
 
+  /** Whether it is about the whole table, or a column that the definition reads. */
+  boolean matters(Heartbeat.Unlogged change) {
+    return readSince.containsKey(adjusted(change.column()));
+  }
+
   private void read(String column, long since) {
     readSince.merge(adjusted(column), since, Math::min);
   }
@@ -63,9 +66,11 @@ final class UnloggedChanges {
   /**
    * Why the heartbeat vouches for nothing, or null if it does.
    *
+   * @param dates gives the time from which a reset makes up for each of its reports
    * @param resetAt when the last snapshot or truncation began, by the connector's clock
    */
-  @Nullable String objection(Heartbeat beat, long resetAt) {
+  @Nullable String objection(
+      Heartbeat beat, ToLongFunction<Heartbeat.Unlogged> dates, long resetAt) {
     if (beat.unlogged() == null && beat.isRow()) {
       return "the heartbeats' row has no number in `%s`, so the table is stale; set the heartbeat up as docs/guides/kafka.md says"
           .formatted(Connector.UNLOGGED_AT);
@@ -74,27 +79,33 @@ final class UnloggedChanges {
       return "the heartbeats say nothing of %s, so the table is stale; run `SELECT furrow.follow('%1$s')` from deploy/postgres-heartbeat.sql, with the connector's publication, and have the connector take a snapshot"
           .formatted(connector.table());
     }
-    skew = Math.min(skew, beat.sentAt() - beat.committedAt());
     if (connector.schemaChanges() != null && objectionOfStatements(resetAt) instanceof String why) {
       return why;
     }
     String vouching =
         beat.isRow() ? "UPDATE heartbeat SET unlogged_at = 0" : "SELECT furrow.vouch('%s')";
-    return firstSince(resetAt, beat.unlogged(), skew, vouching);
+    return firstSince(resetAt, beat.unlogged(), dates, vouching);
   }
 
   private @Nullable String objectionOfStatements(long resetAt) {
     return statements.fault() instanceof String fault
         ? fault
-        : firstSince(resetAt, statements.changes(), 0, "ALTER TABLE /* furrow.vouch */ %s");
+        : firstSince(
+            resetAt,
+            statements.changes(),
+            Heartbeat.Unlogged::at,
+            "ALTER TABLE /* furrow.vouch */ %s");
   }
 
   private @Nullable String firstSince(
-      long resetAt, List<Heartbeat.Unlogged> changes, long shift, String vouching) {
+      long resetAt,
+      List<Heartbeat.Unlogged> changes,
+      ToLongFunction<Heartbeat.Unlogged> dates,
+      String vouching) {
     for (Heartbeat.Unlogged change : changes) {
-      long at = change.at() + shift;
+      long at = dates.applyAsLong(change);
       if (at >= resetAt && at >= readSince.getOrDefault(adjusted(change.column()), Times.NEVER)) {
-        return "%s%s %.200s at %s, so rows may have changed without a record, and the table is stale; have the connector take a snapshot, or run `%s` if none did"
+        return "%s%s %.200s at %s, so rows may have changed without a record, and the table is stale; have the connector take a snapshot now, or run `%s` if none did"
             .formatted(
                 change.column().isEmpty() ? "" : "the column %.200s of ".formatted(change.column()),
                 connector.table(),

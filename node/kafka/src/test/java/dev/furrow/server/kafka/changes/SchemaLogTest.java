@@ -1,4 +1,4 @@
-package dev.furrow.server.kafka.reader;
+package dev.furrow.server.kafka.changes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.furrow.server.kafka.reader;
+package dev.furrow.server.kafka.changes;
 
 import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.server.kafka.formats.Heartbeat.Unlogged;

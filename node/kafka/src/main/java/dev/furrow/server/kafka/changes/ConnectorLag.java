@@ -1,4 +1,4 @@
-package dev.furrow.server.kafka.reader;
+package dev.furrow.server.kafka.changes;
 
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
@@ -7,7 +7,7 @@ import dev.furrow.core.rows.ChangeStamp;
  * Says how far a connector's heartbeat counts for a partition of a mirror. Heartbeats overtake the
  * changes that wait in its producer.
  */
-final class ConnectorLag {
+public final class ConnectorLag {
   /** A producer that has records for a partition sends some far more often than this. */
   private static final long QUIET = 500 * Times.MILLISECOND;
 
@@ -15,12 +15,12 @@ final class ConnectorLag {
   private final long[] readAt;
   private final long[] shown;
 
-  ConnectorLag(int partitionCount) {
+  public ConnectorLag(int partitionCount) {
     readAt = new long[partitionCount];
     shown = new long[partitionCount];
   }
 
-  void note(ChangeStamp stamp, long now) {
+  public void note(ChangeStamp stamp, long now) {
     readAt[stamp.partition()] = now;
     // More of its transaction may follow.
     shown[stamp.partition()] =
@@ -28,7 +28,7 @@ final class ConnectorLag {
   }
 
   /** The partition's watermark, given that it is read as far as it went after a heartbeat. */
-  long watermark(int partition, long heartbeat) {
+  public long watermark(int partition, long heartbeat) {
     return heartbeat < readAt[partition] + QUIET
         ? Math.min(heartbeat, shown[partition])
         : heartbeat;

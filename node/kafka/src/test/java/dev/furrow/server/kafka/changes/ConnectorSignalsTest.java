@@ -1,4 +1,4 @@
-package dev.furrow.server.kafka.reader;
+package dev.furrow.server.kafka.changes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a connector's heartbeats and notifications are taken to show. */
 class ConnectorSignalsTest {
-  private static final long NOW = OneShardNode.START;
+  private static final long NOW = Times.parse("2027-03-01T00:00:00Z");
 
   private final ConnectorLag lag = new ConnectorLag(2);
   private final SnapshotLog log =
@@ -48,7 +48,7 @@ class ConnectorSignalsTest {
   }
 
   private void note(String connector, String type, String table, long at) {
-    log.add(new SignalDecoder.Notification(connector, type, table, true, at));
+    log.add(new SignalDecoder.Notification(connector, type, table, true, at, 0));
   }
 
   private static ChangeStamp snapshot(long start, long end) {
@@ -56,6 +56,6 @@ class ConnectorSignalsTest {
   }
 
   private static ChangeStamp change(long madeAt, long sentAt) {
-    return new ChangeStamp(ChangeStamp.Kind.CHANGE, false, 0, sentAt, madeAt, 1, 0, 0, 0);
+    return new ChangeStamp(ChangeStamp.Kind.CHANGE, false, 0, sentAt, madeAt, 1, 0, 0, 0, 0);
   }
 }

@@ -1,0 +1,37 @@
+package dev.furrow.catalog.shards;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * How far a change feed's heartbeats have been checked. Every break before that place is a gap. Its
+ * times are the connector's.
+ *
+ * @param topicId that of the heartbeats' topic
+ * @param offsets by partition, the first heartbeat that is not checked yet
+ * @param link the last heartbeat's own number, or 0 if it had none
+ * @param history the database's, as that heartbeat named it
+ * @param sentAt when it was sent
+ * @param committedAt when the database committed it, by its own clock
+ * @param lead by how much the database's clock has been seen to be ahead
+ * @param snapshotAt when the last snapshot began whose rows are counted
+ * @param reportedAt for each unlogged change that the heartbeats report, the time from which a
+ *     snapshot makes up for it
+ */
+public record FeedProof(
+    String topicId,
+    List<Long> offsets,
+    long link,
+    String history,
+    long sentAt,
+    long committedAt,
+    long lead,
+    long snapshotAt,
+    Map<String, Long> reportedAt) {
+  public FeedProof {
+    offsets = List.copyOf(offsets);
+    reportedAt = Collections.unmodifiableMap(new TreeMap<>(reportedAt));
+  }
+}

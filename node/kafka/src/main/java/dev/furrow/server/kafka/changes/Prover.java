@@ -1,0 +1,259 @@
+package dev.furrow.server.kafka.changes;
+
+import dev.furrow.catalog.shards.FeedProof;
+import dev.furrow.catalog.tables.FeedBreak;
+import dev.furrow.catalog.tables.FeedBreak.Kind;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.ChangeStamp;
+import dev.furrow.server.kafka.formats.Heartbeat;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a mirror's proof from heartbeat to heartbeat. It begins at a snapshot whose rows are all
+ * in the topic, and goes on while each heartbeat names the one before.
+ *
+ * <p>Everything is ordered by when the connector sent it. The exception is what the database did
+ * before a snapshot and the connector sent after it, which is judged once, as that is settled.
+ */
+final class Prover {
+  /** What lies outside the heartbeats. */
+  interface Surroundings {
+    /** Throws unless the break holds the table back from now on. */
+    void record(FeedBreak found, long lostAfter);
+
+    /** Reads on to the end of the table's topic. */
+    SnapshotAudit.Census count(ChangeStamp snapshot);
+
+    long rowsScanned();
+  }
+
+  /** A clock that is put back by less changes no order that matters. */
+  private static final long SMALL_STEP = Times.SECOND;
+
+  /** A new slot's log starts within this time of its snapshot. */
+  private static final long SLOT_SLACK = 2 * Times.SECOND;
+
+  /** Heartbeats that take longer show a backlog, and say little of the two clocks. */
+  private static final long PROMPT = 5 * Times.SECOND;
+
+  private static final int PROMPT_BEATS = 10;
+  private static final int DELAYS_KEPT = 30;
+
+  /** A lead that no heartbeat shows any more shrinks by this share of the time that passes. */
+  private static final int LEAD_DECAY = 100;
+
+  /** Heartbeats that were never sent, of which the last was made at that time. */
+  private record Hole(FeedBreak found, long lastMadeAt, long lostAfter) {}
+
+  private final Surroundings surroundings;
+  private final Predicate<Heartbeat.Unlogged> matters;
+  private final Deque<Long> delays = new ArrayDeque<>();
+  private final Map<String, Long> reportedAt = new HashMap<>();
+  private long link;
+  private String history = "";
+  private long sentAt = Times.BEGINNING;
+  private long committedAt = Times.BEGINNING;
+  private long lead;
+  private long snapshotAt = Times.BEGINNING;
+  private @Nullable Hole hole;
+  private int promptBeats;
+
+  /** The reset on which a proof rests that an earlier release began, until that is settled. */
+  private @Nullable ChangeStamp inherited;
+
+  /** For a table whose proof is to begin with its last snapshot, or with the next. */
+  Prover(Surroundings surroundings, Predicate<Heartbeat.Unlogged> matters) {
+    this.surroundings = surroundings;
+    this.matters = matters;
+  }
+
+  void resume(FeedProof stored) {
+    link = stored.link();
+    history = stored.history();
+    sentAt = stored.sentAt();
+    committedAt = stored.committedAt();
+    lead = stored.lead();
+    snapshotAt = stored.snapshotAt();
+    reportedAt.putAll(stored.reportedAt());
+  }
+
+  /** Takes an earlier release's word that the table is whole up to the next heartbeat. */
+  void inherit(long resetAt) {
+    inherited = ChangeStamp.unlogged(ChangeStamp.Kind.SNAPSHOT, false, resetAt, resetAt);
+  }
+
+  FeedProof proof(String topicId, List<Long> offsets) {
+    return new FeedProof(
+        topicId, offsets, link, history, sentAt, committedAt, lead, snapshotAt, reportedAt);
+  }
+
+  /** Whether the proof has begun, and no later snapshot has yet to be judged. */
+  boolean isSettled(@Nullable ChangeStamp snapshot) {
+    return snapshotAt != Times.BEGINNING && unsettled(snapshot) == null;
+  }
+
+  boolean awaitsCountOf(ChangeStamp snapshot) {
+    return snapshot.sentAt() > (inherited == null ? snapshotAt : inherited.sentAt());
+  }
+
+  private @Nullable ChangeStamp unsettled(@Nullable ChangeStamp snapshot) {
+    return snapshot != null && awaitsCountOf(snapshot) ? snapshot : inherited;
+  }
+
+  /** The time from which a reset makes up for one of the last heartbeat's reports. */
+  long dateOf(Heartbeat.Unlogged report) {
+    return reportedAt.getOrDefault(keyOf(report), Times.NEVER);
+  }
+
+  private static String keyOf(Heartbeat.Unlogged report) {
+    return report.at() + " " + report.column();
+  }
+
+  /** The connector has sent all that was committed by this time. */
+  long through(Heartbeat beat) {
+    return Math.min(beat.committedAt() - lead, beat.sentAt());
+  }
+
+  /**
+   * Takes the heartbeats in the order of the database's log. Returns false for a repeat.
+   *
+   * @param snapshot the table's last, by the notifications that were sent before the heartbeat
+   */
+  boolean take(Heartbeat beat, @Nullable ChangeStamp snapshot) {
+    Heartbeat.Link next = beat.link();
+    if (next == null && beat.unlogged() == null) {
+      return true; // Other programs' messages share the topic.
+    }
+    if (next != null && next.own() <= link && beat.committedAt() <= committedAt) {
+      return false;
+    }
+    ChangeStamp unsettled = unsettled(snapshot);
+    checkLink(beat, snapshot, unsettled);
+    checkClock(beat, snapshot);
+    link = next == null ? 0 : next.own();
+    history = next == null ? "" : next.history();
+    followClocks(beat);
+    if (beat.unlogged() instanceof List<Heartbeat.Unlogged> reports) {
+      List<String> keys = reports.stream().map(Prover::keyOf).toList();
+      reportedAt.keySet().retainAll(keys);
+      keys.forEach(key -> reportedAt.putIfAbsent(key, beat.sentAt()));
+      if (unsettled != null && Math.min(beat.committedAt(), beat.sentAt()) >= unsettled.endsAt()) {
+        settle(unsettled, beat, reports);
+      }
+    }
+    return true;
+  }
+
+  private void checkLink(
+      Heartbeat beat, @Nullable ChangeStamp snapshot, @Nullable ChangeStamp unsettled) {
+    Heartbeat.Link next = beat.link();
+    boolean isFirst = sentAt == Times.BEGINNING;
+    // Without links, as under an earlier release's SQL, nothing can show a hole.
+    boolean follows =
+        link == 0
+            ? next == null || !isFirst || inherited != null
+            : next != null && next.previous() == link && next.history().equals(history);
+    if (follows || isMoot(beat.sentAt(), snapshot)) {
+      return;
+    }
+    String detail =
+        (next != null && link != 0 && !next.history().equals(history)
+                ? "the heartbeat of %s is from another server or timeline than the one before, so the database may have lost changes that were sent"
+                : "the heartbeat of %s does not follow the one before, so the database went back in time, the connector skipped some of its log, or heartbeats left their topic unread")
+            .formatted(Times.format(beat.committedAt()));
+    FeedBreak found = new FeedBreak(Kind.HEARTBEATS, beat.sentAt(), detail);
+    if (unsettled == null) {
+      surroundings.record(found, committedAt);
+    } else {
+      hole = new Hole(found, next == null ? beat.committedAt() : next.previousAt(), committedAt);
+    }
+  }
+
+  private void checkClock(Heartbeat beat, @Nullable ChangeStamp snapshot) {
+    // A connector sends nothing of its log during a snapshot.
+    boolean isWithinSnapshot =
+        beat.link() != null
+            && snapshot != null
+            && snapshot.endsAt() != Times.NEVER
+            && snapshot.sentAt() + SMALL_STEP < beat.sentAt()
+            && beat.sentAt() + SMALL_STEP < snapshot.endsAt();
+    if (isWithinSnapshot || (beat.sentAt() + SMALL_STEP < sentAt && !isMoot(sentAt, snapshot))) {
+      long latest =
+          Math.max(sentAt, snapshot != null && isWithinSnapshot ? snapshot.endsAt() : sentAt);
+      String detail =
+          "the connector's clock went back from about %s, so its changes and snapshots have no order"
+              .formatted(Times.format(latest));
+      surroundings.record(new FeedBreak(Kind.CLOCK, latest, detail), committedAt);
+    }
+  }
+
+  /** Whether the proof begins only after something that was sent then. */
+  private boolean isMoot(long at, @Nullable ChangeStamp snapshot) {
+    return snapshot == null
+        ? snapshotAt == Times.BEGINNING && inherited == null
+        : at < snapshot.sentAt();
+  }
+
+  private void followClocks(Heartbeat beat) {
+    long delay = beat.sentAt() - beat.committedAt();
+    boolean wasPutBack = sentAt == Times.BEGINNING || beat.committedAt() + SMALL_STEP < committedAt;
+    long kept = wasPutBack ? 0 : lead - Math.max(0, beat.sentAt() - sentAt) / LEAD_DECAY;
+    lead = Math.max(0, Math.max(kept, -delay));
+    sentAt = beat.sentAt();
+    committedAt = beat.committedAt();
+    delays.addLast(delay);
+    if (delays.size() > DELAYS_KEPT) {
+      delays.removeFirst();
+    }
+  }
+
+  /** The heartbeat was committed after the snapshot, so all that came before that is sent. */
+  private void settle(ChangeStamp snapshot, Heartbeat beat, List<Heartbeat.Unlogged> reports) {
+    long start = snapshot.sentAt();
+    // No heartbeat is sent before it is made, so the connector's clock is at most this far ahead.
+    long shift = Collections.min(delays);
+    boolean isHoleBefore = hole == null || hole.lastMadeAt + shift < start + SLOT_SLACK;
+    List<Heartbeat.Unlogged> late = reports.stream().filter(one -> dateOf(one) >= start).toList();
+    boolean isClear =
+        isHoleBefore && late.stream().filter(matters).allMatch(one -> one.at() + shift < start);
+    if (!isClear && (beat.sentAt() - beat.committedAt() > PROMPT || ++promptBeats < PROMPT_BEATS)) {
+      return; // A quicker heartbeat may yet show that they came first.
+    }
+    long firstMadeAt = snapshot.equals(inherited) ? Times.NEVER : requireRows(snapshot);
+    if (hole != null && !isHoleBefore) {
+      surroundings.record(hole.found, hole.lostAfter);
+    }
+    for (Heartbeat.Unlogged report : late) {
+      // A logged change from before it that was sent after the snapshot has undone that.
+      if (report.at() < firstMadeAt) {
+        reportedAt.merge(keyOf(report), report.at() + shift, Math::min);
+      }
+    }
+    lead = Math.max(0, beat.committedAt() - beat.sentAt());
+    snapshotAt = start;
+    inherited = null;
+    hole = null;
+    promptBeats = 0;
+  }
+
+  /** Returns {@link SnapshotAudit.Census#firstMadeAt}. */
+  private long requireRows(ChangeStamp snapshot) {
+    SnapshotAudit.Census census = surroundings.count(snapshot);
+    if (census.rows() < surroundings.rowsScanned()) {
+      String detail =
+          "the snapshot of %s read %d rows, and the topic has only %d of them"
+              .formatted(
+                  Times.format(snapshot.sentAt()), surroundings.rowsScanned(), census.rows());
+      surroundings.record(
+          new FeedBreak(Kind.SNAPSHOT, snapshot.endsAt(), detail), snapshot.sentAt());
+    }
+    return census.firstMadeAt();
+  }
+}

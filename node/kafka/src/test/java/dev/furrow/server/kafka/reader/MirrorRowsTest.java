@@ -1,0 +1,354 @@
+package dev.furrow.server.kafka.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.furrow.catalog.tables.Gap;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Level;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.ChangeStamp;
+import dev.furrow.features.Status;
+import dev.furrow.features.Values;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How a mirror tells its rows apart and orders their changes, and what it marks. */
+class MirrorRowsTest {
+  private static final String MARKED = "marked";
+  private static final String AT = Times.format(OneShardNode.START - Times.DAY);
+
+  /** An instalment of borrower 7. */
+  private record Row(long loan, int n, String amount) {
+    Row(long loan, int n, long amount) {
+      this(loan, n, String.valueOf(amount));
+    }
+
+    String json() {
+      return "{'loan':%d,'n':%d,'ref':5,'borrower':7,'at':'%s','amount':%s}"
+          .formatted(loan, n, AT, amount);
+    }
+  }
+
+  private final ModelTopic topic = new ModelTopic();
+  @TempDir private Path folder;
+  private OneShardNode node;
+  private @Nullable ChangeStamp snapshot;
+  private boolean isView;
+  private boolean hasTwoColumns = true;
+  private String connector = "postgresql";
+  private long commit = 100;
+  private long lsn = 100;
+  private long madeAt;
+  private long databaseLead;
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void rowsThatDifferOnlyInAFurtherColumnOfTheirKeyAllCount() {
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 9_000));
+    change(null, new Row(1, 2, 100));
+    change(null, new Row(1, 3, 20));
+    assertThat(served()).isEqualTo("9120");
+
+    node.compact();
+    node.restart();
+    change(new Row(1, 2, 100), new Row(1, 2, 200));
+    change(new Row(1, 1, 9_000), null);
+    assertThat(served()).isEqualTo("220");
+
+    snapshot(new Row(1, 3, 20), new Row(1, 4, 1));
+    assertThat(served()).isEqualTo("21");
+  }
+
+  @Test
+  void aViewServesTheGreatestIdAmongTwinsAndThenTheOneThatIsLeft() {
+    start(Level.NEWEST, true, "");
+    snapshot(new Row(9, 1, 1), new Row(9, 2, 2), new Row(10, 1, 3));
+    assertThat(served()).isEqualTo("3");
+
+    change(new Row(10, 1, 3), null);
+    change(new Row(9, 1, 1), null);
+    assertThat(served()).isEqualTo("2");
+  }
+
+  @Test
+  void aTwinNeitherMakesUpForARejectNorTakesItsReplay() {
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 9_000));
+    send("c", null, new Row(1, 2, 100), json -> json.replace("amount", "paid"));
+    change(new Row(1, 1, 9_000), new Row(1, 1, 8_000));
+    assertThat(served()).isEqualTo(MARKED);
+
+    define("", "renamed: {paid: amount},");
+    assertThat(node.replay().remaining()).isZero();
+    assertThat(served()).isEqualTo("8100");
+  }
+
+  @Test
+  void anErasedIdTakesItsTwinsToo() {
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 9_000), new Row(1, 2, 100), new Row(2, 1, 20));
+    node.erase("loan", EntityKey.of(1));
+    node.noteKeys();
+    node.purgeNotedKeys();
+
+    assertThat(values().boxed(0)).isEqualTo(20L);
+  }
+
+  @Test
+  void anotherPrimaryKeyIsAGapUntilASnapshot() {
+    hasTwoColumns = false;
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 9_000));
+    hasTwoColumns = true;
+    change(null, new Row(1, 2, 100));
+    assertThat(served()).isEqualTo(MARKED);
+
+    snapshot(new Row(1, 1, 9_000), new Row(1, 2, 100));
+    assertThat(served()).isEqualTo("9100");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, marked", "false, 120"})
+  void anEarlierReleasesTableIsMarkedOnlyIfItsKeyHasFurtherColumns(boolean has, String served) {
+    hasTwoColumns = has;
+    start(Level.V0_6, false, "");
+    snapshot(new Row(1, 1, 100));
+    long before = node.now();
+    node.upgradeTo(Level.V0_7);
+    change(null, new Row(2, 1, 20));
+
+    assertThat(served()).isEqualTo(served);
+    assertThat(values().boxed(0)).as("scores go on").isEqualTo(120L);
+    assertThat(servedAt(before)).isEqualTo("100");
+    snapshot(new Row(1, 1, 100));
+    assertThat(served()).isEqualTo("100");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          time_zone: UTC,   | time_zone: Europe/Berlin,    | marked
+          time_unit: ms,    | time_unit: us,               | marked
+          ''                | id: {name: loan, path: ref}, | marked
+          time_zone: UTC,   | time_zone: UTC, max_future: 9s, | 100
+          ''                | time_zone: Europe/Berlin,    | 100
+          """)
+  void anEditOfHowRowsAreReadIsAGapUnlessItOnlyTakesMore(String old, String next, String served) {
+    hasTwoColumns = false;
+    start(Level.NEWEST, false, old);
+    snapshot(new Row(1, 1, 100));
+    long before = node.now();
+    node.pass(Times.SECOND);
+    define(next, "");
+
+    assertThat(served()).isEqualTo(served);
+    assertThat(servedAt(before)).isEqualTo("100");
+    snapshot(new Row(1, 1, 100));
+    assertThat(served()).isEqualTo("100");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V0_7, marked", "V0_6, 9100"})
+  void aReloadIsMarkedUntilTheOldRowsAreGone(Level level, String meanwhile) {
+    start(level, false, "");
+    snapshot(new Row(1, 1, 9_000));
+    long before = node.now();
+    begin();
+    send("t", null, null, json -> json);
+    send("c", null, new Row(2, 1, 100), json -> json);
+    node.read(100);
+    long amid = node.now();
+    assertThat(servedAt(amid)).isEqualTo(meanwhile);
+    assertThat(served()).isEqualTo("100");
+
+    node.upgradeTo(Level.V0_7);
+    node.compact();
+    node.restart();
+    assertThat(servedAt(before)).isEqualTo("9000");
+    assertThat(servedAt(amid)).isEqualTo(meanwhile);
+    assertThat(served()).isEqualTo("100");
+  }
+
+  @Test
+  void theOwnersWordClosesABreak() {
+    start(Level.NEWEST, false, "time_zone: UTC,");
+    snapshot(new Row(1, 1, 100));
+    define("time_zone: Europe/Berlin,", "");
+    assertThat(node.openGaps()).containsExactly(Gap.Cause.BROKEN);
+
+    node.closeGaps();
+    assertThat(served()).isEqualTo("100");
+  }
+
+  @Test
+  void renumberingKeepsEveryRowAfterTheTopicHasGrown() {
+    hasTwoColumns = false;
+    start(Level.NEWEST, false, "");
+    snapshot(IntStream.rangeClosed(1, 20).mapToObj(n -> new Row(n, 1, 100)).toArray(Row[]::new));
+    topic.grow();
+    topic.grow();
+    node.restartReader();
+    begin();
+    for (int loan = 1; loan <= 20; loan++) {
+      send("d", new Row(loan, 1, 100), null, json -> json);
+      send("c", null, new Row(loan + 1, 1, 100), json -> json);
+    }
+
+    assertThat(served()).isEqualTo("2000");
+  }
+
+  @Test
+  void aClockThatIsPutRightUndoesNoLaterChange() {
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 9_000), new Row(2, 1, 100));
+    databaseLead = Times.MINUTE;
+    change(new Row(1, 1, 9_000), new Row(1, 1, 8_000));
+    databaseLead = 0;
+    change(new Row(1, 1, 8_000), null);
+
+    assertThat(served()).isEqualTo("100");
+  }
+
+  @Test
+  void theChangesOfACompressedTransactionGoByTheirOrderOfSending() {
+    connector = "mysql";
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 9_000), new Row(2, 1, 100));
+    begin();
+    send("u", new Row(1, 1, 9_000), new Row(1, 1, 8_000), json -> json);
+    send("d", new Row(1, 1, 8_000), null, json -> json);
+    send("u", new Row(2, 1, 100), new Row(2, 1, 101), json -> json.replace("'row':0", "'row':1"));
+    send("u", new Row(2, 1, 101), new Row(2, 1, 5), json -> json);
+
+    assertThat(served()).isEqualTo("5");
+  }
+
+  @Test
+  void anOlderChangeThatIsReadLaterLeavesTheMarkOfAReject() {
+    start(Level.NEWEST, false, "");
+    hasTwoColumns = false;
+    snapshot();
+    long older = commit;
+    begin();
+    send("u", new Row(1, 1, 100), new Row(1, 1, "'x'"), json -> json);
+    commit = older - 1;
+    send("c", null, new Row(1, 1, 100), json -> json);
+
+    assertThat(served()).isEqualTo(MARKED);
+  }
+
+  private void start(Level level, boolean ofView, String lines) {
+    isView = ofView;
+    node = new OneShardNode(folder, topic, new Random(1), level);
+    node.follow(() -> snapshot, node::now);
+    define(lines, "");
+  }
+
+  private void define(String lines, String kafkaLines) {
+    String feed =
+        "team: t, entity: borrower, time: at, %s %s kafka: {brokers: 'localhost:9092', topic: changes, %s format: debezium, table: public.payments, connector: %s}"
+            .formatted(
+                lines.contains("id:") ? "" : "id: loan,", lines, kafkaLines, Connectors.JSON);
+    node.define(
+        isView
+            ? "views: [{name: v, version: 1, feed: stream, features: {total: long}, %s}]"
+                .formatted(feed)
+                .replace("total: long", "total: {type: long, path: amount}")
+            : """
+              sources: [{name: s, fields: {amount: long}, %s},
+                        {name: loans, team: t, entity: loan, id: id, time: at, fields: {x: long}, feed: batch}]
+              views: [{name: v, version: 1, team: t, source: s, features: {total: {agg: sum, of: amount, window: 30d}}}]"""
+                .formatted(feed));
+    node.reportPartitions();
+  }
+
+  private void snapshot(Row... rows) {
+    begin();
+    long start = node.now();
+    for (Row row : rows) {
+      send("r", null, row, json -> json);
+    }
+    node.pass(Times.MILLISECOND);
+    snapshot = ChangeStamp.unlogged(ChangeStamp.Kind.SNAPSHOT, isView, start, node.now());
+    catchUp();
+  }
+
+  private void begin() {
+    node.pass(5 * Times.SECOND);
+    commit = ++lsn;
+    madeAt = node.now() + databaseLead;
+  }
+
+  private void change(@Nullable Row before, @Nullable Row after) {
+    begin();
+    send(before == null ? "c" : after == null ? "d" : "u", before, after, json -> json);
+  }
+
+  private void send(
+      String op, @Nullable Row before, @Nullable Row after, UnaryOperator<String> edit) {
+    node.pass(1);
+    String value =
+        """
+        {'before':%s,'after':%s,'op':'%s','ts_ms':%d,'ts_us':%d,'source':{'connector':'%s','name':'db',\
+        'schema':'public','table':'payments','ts_ms':%d,'sequence':'[\\'%d\\',\\'0\\']','lsn':%d,\
+        'file':'bin.1','pos':%8$d,'row':0}}"""
+            .formatted(
+                before == null ? null : before.json(),
+                after == null ? null : after.json(),
+                op,
+                node.now() / Times.MILLISECOND,
+                node.now(),
+                connector,
+                madeAt / Times.MILLISECOND,
+                commit,
+                ++lsn);
+    Row row = after == null ? before : after;
+    String key =
+        row == null
+            ? ""
+            : (hasTwoColumns ? "{'loan':%d,'n':%d}" : "{'loan':%d}").formatted(row.loan, row.n);
+    topic.send(key.replace('\'', '"'), edit.apply(value).replace('\'', '"'), node.now());
+  }
+
+  private void catchUp() {
+    for (int round = 0; round < 3; round++) {
+      node.pass(Times.SECOND);
+      node.restartReader();
+      node.read(100);
+      node.sweep();
+      node.sweep();
+    }
+  }
+
+  private String served() {
+    catchUp();
+    return servedAt(node.now());
+  }
+
+  private Values values() {
+    return node.values(List.of("v@v1:total"), 7, node.now(), node.now());
+  }
+
+  private String servedAt(long instant) {
+    Values values = node.values(List.of("v@v1:total"), 7, instant, instant);
+    return values.isDegraded(0) || values.status(0) == Status.NOT_AVAILABLE
+        ? MARKED
+        : String.valueOf(values.boxed(0));
+  }
+}
