@@ -48,6 +48,8 @@ final class BackupObjects {
   /** Either shows a chapter, so that no one loss hides it. */
   private static final List<String> NAMED_AS_CHAPTERS = List.of("chapters", "registry");
 
+  private static final List<String> WITHIN_CHAPTERS = List.of("points", "logs");
+
   private record Opening(Point.@Nullable Id follows) {}
 
   record Hold(long from, long expiry, String cluster) {
@@ -134,7 +136,7 @@ final class BackupObjects {
 
   /** Its own object goes last, so that the next attempt finds what is left. */
   void delete(Chapter chapter) {
-    for (String kind : List.of("points", "logs")) {
+    for (String kind : WITHIN_CHAPTERS) {
       CallsAhead.runAll(store.keys(key(kind, chapter.name() + "/")), store::delete);
     }
     store.delete(key("registry", chapter.name()));
@@ -153,17 +155,23 @@ final class BackupObjects {
     deleteBefore("bases", time);
   }
 
+  List<String> bases() {
+    return names("bases", "").toList();
+  }
+
   /** There may be millions, so they are not listed into memory. */
-  void deleteLogsBefore(long time) {
-    String prefix = key("logs", "");
-    store.list(
-        prefix,
-        log -> {
-          String chapter = log.key().substring(prefix.length()).split("/", 2)[0];
-          if (isOwnName(chapter) && timeOf(chapter) < time) {
-            store.delete(log.key());
-          }
-        });
+  void emptyChaptersBefore(long time) {
+    for (String kind : WITHIN_CHAPTERS) {
+      String prefix = key(kind, "");
+      store.listTwice(
+          prefix,
+          object -> {
+            String chapter = object.key().substring(prefix.length()).split("/", 2)[0];
+            if (isOwnName(chapter) && timeOf(chapter) < time) {
+              store.delete(object.key());
+            }
+          });
+    }
   }
 
   long floor() {
@@ -258,7 +266,7 @@ final class BackupObjects {
     sizes.keySet().stream()
         .map(key -> key.substring(0, key.lastIndexOf('/') + 1))
         .distinct()
-        .forEach(folder -> store.list(folder, tick));
+        .forEach(folder -> store.listTwice(folder, tick));
     if (!missing.isEmpty()) {
       throw new LostObjectException(missing.iterator().next());
     }

@@ -21,9 +21,15 @@ public final class Pruner {
             .anyMatch(root -> BackupObjects.timeOf(root.substring(ROOTS.length())) <= time);
   }
 
-  /** Then deletes the logs of such chapters whose upload ended only after the pruning. */
-  public static void deleteStrayLogs(long time, Archive archive, String cluster) {
-    new BackupObjects(archive.objects(), cluster).deleteLogsBefore(time + 1);
+  /** The roots of a cluster's bases, as the bases' own records name them. */
+  public static List<String> rootsOfBases(Archive archive, String cluster) {
+    return new BackupObjects(archive.objects(), cluster)
+        .bases().stream().map(base -> ROOTS + base).toList();
+  }
+
+  /** Then deletes the logs and points of such chapters whose upload ended after the pruning. */
+  public static void deleteStrays(long time, Archive archive, String cluster) {
+    new BackupObjects(archive.objects(), cluster).emptyChaptersBefore(time + 1);
   }
 
   /** The other clusters that have restore points in an archive. */

@@ -12,12 +12,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Objects in memory. A put that fails may have taken effect, or may do so much later. */
 final class FaultyObjects implements ObjectStore {
   final ConcurrentSkipListMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   final List<Runnable> latePuts = new ArrayList<>();
+
+  /** The listing with this number, counted from now, wrongly has nothing. */
+  final AtomicLong emptyListing = new AtomicLong();
+
   double failing;
   boolean away;
   boolean full;
@@ -75,6 +80,9 @@ final class FaultyObjects implements ObjectStore {
   @Override
   public void list(String folder, Consumer<Listed> each) {
     requirePresence();
+    if (emptyListing.decrementAndGet() == 0) {
+      return;
+    }
     objects
         .subMap(folder, folder + '~')
         .forEach((key, bytes) -> each.accept(new Listed(key, bytes.length)));

@@ -70,6 +70,60 @@ class LostWithdrawalsTest {
   }
 
   @Test
+  void noOneListingHidesTheErasureFromAConfirmationOrARestore() {
+    withEachListingEmpty(
+        () -> assertThat(withdrawn()).hasAtLeastOneElementOfType(Change.AddErasure.class));
+    withEachListingEmpty(
+        () ->
+            assertThat(restore(cluster.catalog(), cluster.time(), List.of()).allErasures())
+                .hasSize(1));
+  }
+
+  @Test
+  void noOneListingHidesTheNewestPointFromARestoreOrTheNextChapter() {
+    var wish = new RestoreOptions("s3://bucket", null, null, null);
+    Point.Id newest = new Lineages(cluster.objects).choose(wish).head.id();
+    withEachListingEmpty(
+        () -> assertThat(new Lineages(cluster.objects).choose(wish).head.id()).isEqualTo(newest));
+
+    BackupObjects archived = new BackupObjects(cluster.objects, cluster.id);
+    cluster.pass(1);
+    withEachListingEmpty(
+        () -> {
+          cluster.newWriter().step(RecordedCluster.ARCHIVE.restoreWindow());
+          Chapter next = archived.chapters().getLast();
+          assertThat(archived.pointBefore(next)).isEqualTo(newest);
+          archived.delete(next);
+        });
+  }
+
+  @Test
+  void noOneListingHidesAHoldFromThePrunerOrAnOldChapterFromAPurge() {
+    cluster.commit(new Command.ConfirmRestore("done", withdrawn()));
+    new BackupObjects(cluster.objects, cluster.id)
+        .place(new BackupObjects.Hold(START, Times.NEVER / 100, "restored"));
+    List<String> held = lostTimesPoints();
+    pruneAfterThreeWindows();
+
+    Duration window = RecordedCluster.ARCHIVE.restoreWindow();
+    withEachListingEmpty(
+        () -> {
+          Pruner.prune(cluster.archive, cluster.catalog(), cluster.time(), window);
+          assertThat(lostTimesPoints()).isNotEmpty().isEqualTo(held);
+          assertThat(Pruner.keepsAnyFrom(erasedAt, cluster.archive, cluster.id)).isTrue();
+        });
+  }
+
+  private void withEachListingEmpty(Runnable check) {
+    long listing = 0;
+    do {
+      cluster.objects.emptyListing.set(++listing);
+      check.run();
+    } while (cluster.objects.emptyListing.getAndSet(0) <= 0);
+    assertThat(listing).isGreaterThan(2);
+  }
+
+  @Test
   void aRestoreThatHasTheErasureDoesNotTakeItsRepetitionForAnother() {
     Catalog recovered = cluster.catalog();
     Catalog confirmed = recovered.with(withdrawn());

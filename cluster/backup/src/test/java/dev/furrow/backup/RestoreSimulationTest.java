@@ -583,7 +583,7 @@ class RestoreSimulationTest {
     leader = cluster.newWriter();
     play(6);
     collectGarbage();
-    Pruner.deleteStrayLogs(START, cluster.archive, cluster.id);
+    Pruner.deleteStrays(START, cluster.archive, cluster.id);
 
     assertSeeds(prepare(null));
   }
@@ -812,8 +812,8 @@ class RestoreSimulationTest {
 
   private void collectGarbage() {
     Pruner.prune(cluster.archive, cluster.id, cluster.time(), WINDOW);
-    Collector.collect(cluster.objects, cluster.time(), 0);
-    Collector.collect(cluster.objects, cluster.time(), 0);
+    Collector.collect(cluster.objects, cluster.time(), 0, List.of());
+    Collector.collect(cluster.objects, cluster.time(), 0, List.of());
   }
 
   /** Entries' times, and the instants just before. */

@@ -3,6 +3,7 @@ package dev.furrow.archive;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.furrow.archive.ObjectStore.Listed;
 import dev.furrow.core.FileDigests;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,12 +13,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,18 +93,36 @@ public final class Archive implements AutoCloseable {
   }
 
   /** A collector that misses both the old root and the new one would delete a condemned object. */
-  private void rescue(String sha256) {
+  private boolean rescue(String sha256) {
     Path copy = scratch.resolve(UUID.randomUUID().toString());
     try {
       try {
-        if (tryDownload(sha256, copy)) {
+        boolean isSound = tryDownload(sha256, copy);
+        if (isSound) {
           put(sha256, copy);
         }
+        return isSound;
       } finally {
         Files.deleteIfExists(copy);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Ends the mark of an object whose file a root names. A collector may have decided on the object
+   * already, so it can't stand again. It goes, once the file has an intact standing one.
+   */
+  public void heal(String mark) {
+    String sha256 = sha256Of(mark);
+    String condemned = objectOf(mark);
+    synchronized (uploading.get(sha256)) {
+      if (standing(sha256).stream().anyMatch(key -> !key.equals(condemned) && isIntact(key))
+          || rescue(sha256)) {
+        objects.delete(condemned);
+        objects.delete(mark);
+      }
     }
   }
 
@@ -159,19 +180,18 @@ public final class Archive implements AutoCloseable {
 
   /** Whether the file has an object of its size, condemned or not. */
   public static boolean lists(ObjectStore objects, String sha256, long bytes) {
-    List<Long> sizes = new ArrayList<>();
-    objects.list(FILES + sha256 + "/", object -> sizes.add(object.bytes()));
-    return sizes.contains(bytes);
+    return find(objects, sha256, object -> object.bytes() == bytes) != null;
   }
 
   /** Whether the file has an intact object. If so, any damaged ones are deleted. */
   public boolean scrub(String sha256) {
-    List<String> others = new ArrayList<>(objectsOf(sha256));
-    boolean isSound = others.removeIf(this::isIntact);
-    if (isSound) {
-      others.stream().filter(this::isDamaged).forEach(objects::delete);
+    String sound = find(objects, sha256, object -> isIntact(object.key()));
+    if (sound != null) {
+      objectsOf(sha256).stream()
+          .filter(key -> !key.equals(sound) && isDamaged(key))
+          .forEach(objects::delete);
     }
-    return isSound;
+    return sound != null;
   }
 
   private void put(String sha256, Path file) {
@@ -186,7 +206,10 @@ public final class Archive implements AutoCloseable {
     String key = FILES + sha256 + "/" + cluster + "." + UUID.randomUUID();
     objects.putIfAbsent(key, file);
     if (!isIntact(key)) {
-      objects.delete(key);
+      // Another copy may have read it and let its own file go.
+      if (isDamaged(key)) {
+        objects.delete(key);
+      }
       throw new ArchiveException("the archive did not give back what was put at " + key, null);
     }
   }
@@ -200,29 +223,44 @@ public final class Archive implements AutoCloseable {
 
   private boolean tryDownload(String sha256, Path to) {
     ObjectStore.Reading<String> saving = bytes -> copy(bytes, Files.newOutputStream(to));
-    return objectsOf(sha256).stream()
-        .anyMatch(key -> sha256.equals(objects.read(key, 0, ObjectStore.TO_THE_END, saving)));
+    Predicate<Listed> isSaved =
+        object -> sha256.equals(objects.read(object.key(), 0, ObjectStore.TO_THE_END, saving));
+    return find(objects, sha256, isSaved) != null;
   }
 
   /** Exactly these bytes of a file, unverified: the caller's format has its own checksums. */
   public byte[] read(String sha256, long offset, int length) {
-    if (lastRead.getIfPresent(sha256) instanceof String key
-        && range(key, offset, length) instanceof byte[] bytes) {
+    byte[] bytes = new byte[length];
+    if (lastRead.getIfPresent(sha256) instanceof String key && fills(bytes, key, offset)) {
       return bytes;
     }
-    for (String key : objectsOf(sha256)) {
-      if (range(key, offset, length) instanceof byte[] bytes) {
-        lastRead.put(sha256, key);
-        return bytes;
-      }
+    if (find(objects, sha256, object -> fills(bytes, object.key(), offset)) instanceof String key) {
+      lastRead.put(sha256, key);
+      return bytes;
     }
     throw lost(sha256);
   }
 
-  private byte @Nullable [] range(String key, long offset, int length) {
-    byte[] bytes = new byte[length];
+  private boolean fills(byte[] bytes, String key, long offset) {
+    int length = bytes.length;
     Integer read = objects.read(key, offset, length, in -> in.readNBytes(bytes, 0, length));
-    return read != null && read == length ? bytes : null;
+    return read != null && read == length;
+  }
+
+  /**
+   * The key of a file's first object that serves. That none does takes a second listing, which also
+   * has the successor of an object that was {@linkplain #heal healed} meanwhile.
+   */
+  private static @Nullable String find(
+      ObjectStore objects, String sha256, Predicate<Listed> serves) {
+    for (int listing = 0; listing < 2; listing++) {
+      for (Listed object : listed(objects, sha256)) {
+        if (serves.test(object)) {
+          return object.key();
+        }
+      }
+    }
+    return null;
   }
 
   public static ArchiveException lost(String sha256) {
@@ -235,12 +273,20 @@ public final class Archive implements AutoCloseable {
   /** The marks are read first, since a collector deletes them last. */
   private List<String> standing(String sha256) {
     Set<String> condemned = new HashSet<>();
-    objects.list(CONDEMNED + sha256 + "/", mark -> condemned.add(objectOf(mark.key())));
+    objects.listTwice(CONDEMNED + sha256 + "/", mark -> condemned.add(objectOf(mark.key())));
     return objectsOf(sha256).stream().filter(key -> !condemned.contains(key)).toList();
   }
 
+  /** By one listing, so only for callers to whom a missed object costs no more than an upload. */
   private List<String> objectsOf(String sha256) {
-    return objects.keys(FILES + sha256 + "/");
+    return listed(objects, sha256).stream().map(Listed::key).toList();
+  }
+
+  private static List<Listed> listed(ObjectStore objects, String sha256) {
+    List<Listed> listed = new ArrayList<>();
+    objects.list(FILES + sha256 + "/", listed::add);
+    listed.sort(Comparator.comparing(Listed::key));
+    return listed;
   }
 
   private boolean isIntact(String key) {
@@ -267,7 +313,7 @@ public final class Archive implements AutoCloseable {
     }
   }
 
-  private String rootKey(String root) {
+  public String rootKey(String root) {
     return ROOTS + cluster + "/" + root;
   }
 

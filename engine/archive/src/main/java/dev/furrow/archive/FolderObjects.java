@@ -120,7 +120,8 @@ final class FolderObjects implements ObjectStore {
 
   @Override
   public <T> @Nullable T read(String key, long offset, long length, Reading<T> reading) {
-    return apart(() -> Optional.ofNullable(readHere(key, offset, length, reading))).orElse(null);
+    Supplier<Optional<T>> once = () -> Optional.ofNullable(readHere(key, offset, length, reading));
+    return apart(() -> once.get().or(once)).orElse(null);
   }
 
   private <T> @Nullable T readHere(String key, long offset, long length, Reading<T> reading) {

@@ -5,8 +5,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,10 @@ import software.amazon.awssdk.services.s3.S3Client;
  *
  * <p>Calls block, and fail with an {@link ArchiveException}. A put or delete that failed may still
  * take effect, at any later time.
+ *
+ * <p>That an object is absent decides deletions, purges and restores, and no checksum covers it. So
+ * it takes two answers of the store: conclude it from {@link #keys}, {@link #listTwice} or {@link
+ * #read}, and never from one {@link #list}.
  */
 public interface ObjectStore extends AutoCloseable {
   long TO_THE_END = Long.MAX_VALUE;
@@ -76,12 +81,17 @@ public interface ObjectStore extends AutoCloseable {
     return read(key, 0, TO_THE_END, InputStream::readAllBytes);
   }
 
-  /** The keys under a folder, sorted. */
+  /** Gives all that either of two listings has, and so most objects twice. */
+  default void listTwice(String folder, Consumer<Listed> each) {
+    list(folder, each);
+    list(folder, each);
+  }
+
+  /** The keys that either of two listings of a folder has, sorted. */
   default List<String> keys(String folder) {
-    List<String> keys = new ArrayList<>();
-    list(folder, object -> keys.add(object.key()));
-    keys.sort(null);
-    return keys;
+    Set<String> keys = new TreeSet<>();
+    listTwice(folder, object -> keys.add(object.key()));
+    return List.copyOf(keys);
   }
 
   @Override

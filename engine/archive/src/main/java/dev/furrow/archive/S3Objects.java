@@ -98,8 +98,13 @@ final class S3Objects implements ObjectStore {
     } else if (offset > 0) {
       get.range("bytes=" + offset + "-");
     }
+    T found = readOnce(get.build(), reading);
+    return found != null ? found : readOnce(get.build(), reading);
+  }
+
+  private <T> @Nullable T readOnce(GetObjectRequest get, Reading<T> reading) {
     try {
-      return client.getObject(get.build(), (_, bytes) -> readOrRetry(reading, bytes));
+      return client.getObject(get, (_, bytes) -> readOrRetry(reading, bytes));
     } catch (NoSuchKeyException e) {
       return null;
     } catch (SdkException | UncheckedIOException e) {

@@ -10,6 +10,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Roots, collectors and scrubs over one file in a folder. */
@@ -53,16 +55,16 @@ class CollectorTest {
     assertThat(objects.keys("files/")).hasSize(1);
 
     archive.release("a");
-    Collector.collect(objects, 0, 10);
-    Collector.collect(objects, 100, 10);
+    Collector.collect(objects, 0, 10, List.of());
+    Collector.collect(objects, 100, 10, List.of());
     assertThat(archive.has(sha256)).isTrue();
 
     restored.release("a");
-    Collector.collect(objects, 200, 10);
-    Collector.collect(objects, 209, 10);
+    Collector.collect(objects, 200, 10, List.of());
+    Collector.collect(objects, 209, 10, List.of());
     assertThat(archive.has(sha256)).isFalse();
     assertThat(archive.read(sha256, 0, 3)).isEqualTo(BYTES);
-    Collector.collect(objects, 210, 10);
+    Collector.collect(objects, 210, 10, List.of());
     assertThat(objects.keys("files/")).isEmpty();
     assertThat(objects.keys("condemned/")).isEmpty();
   }
@@ -89,7 +91,7 @@ class CollectorTest {
             archive.upload(sha256, file);
           }
         };
-    Collector.collect(beforeEachCall(upload), 0, 10);
+    Collector.collect(beforeEachCall(upload), 0, 10, List.of());
     assertThat(archive.has(sha256)).isTrue();
   }
 
@@ -98,8 +100,63 @@ class CollectorTest {
     archive.hold("a", Set.of(sha256));
     archive.upload(sha256, file);
     Files.write(folder.resolve("roots/one/a"), BYTES);
-    assertThatThrownBy(() -> Collector.collect(objects, 0, 0)).isInstanceOf(ArchiveException.class);
+    assertThatThrownBy(() -> Collector.collect(objects, 0, 0, List.of())).isInstanceOf(ArchiveException.class);
     assertThat(archive.has(sha256)).isTrue();
+  }
+
+  /** Leaves what 0.6.0 did after one cut listing, and returns the object's key. */
+  private String condemnWhileHeld() {
+    archive.hold("a", Set.of(sha256));
+    archive.upload(sha256, file);
+    String key = objects.keys("files/").getFirst();
+    objects.putIfAbsent(key.replace("files/", "condemned/") + "/0", new byte[0]);
+    return key;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMarkOnALiveObjectIsHealedAndLeavesOneObject(boolean wasUploadedAgain) {
+    condemnWhileHeld();
+    if (wasUploadedAgain) {
+      archive.hold("b", Set.of(sha256));
+      assertThat(objects.keys("files/")).hasSize(2);
+    }
+    collectAndHeal(objects);
+    assertThat(objects.keys("condemned/")).isEmpty();
+    assertThat(objects.keys("files/")).hasSize(1);
+    assertThat(archive.read(sha256, 0, 3)).isEqualTo(BYTES);
+  }
+
+  @Test
+  void healingDoesNotGiveUpTheOnlyIntactObject() {
+    condemnWhileHeld();
+    objects.putIfAbsent("files/" + sha256 + "/one.damaged", new byte[] {1, 2, 4});
+    collectAndHeal(objects);
+    assertThat(objects.keys("condemned/")).isEmpty();
+    assertThat(archive.scrub(sha256)).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aReadFindsAFileThatIsHealedMeanwhile(int callsBefore) {
+    condemnWhileHeld();
+    AtomicInteger calls = new AtomicInteger();
+    ObjectStore healing =
+        beforeEachCall(
+            () -> {
+              if (calls.getAndIncrement() == callsBefore) {
+                collectAndHeal(objects);
+              }
+            });
+    assertThat(new Archive(healing, "one", folder).read(sha256, 0, 3)).isEqualTo(BYTES);
+  }
+
+  @Test
+  void aFileThatOnlyAnotherClusterNeedsHoldsUpAPurgeUnderOneName() {
+    condemnWhileHeld();
+    Set<String> suspects = Collector.unneededBy("two", objects);
+    collectAndHeal(objects);
+    assertThat(Collector.unneededBy("two", objects)).isNotEmpty().isEqualTo(suspects);
   }
 
   @Test
@@ -109,8 +166,8 @@ class CollectorTest {
     for (String stray : strays) {
       objects.putIfAbsent(stray, BYTES);
     }
-    Collector.collect(objects, 0, 0);
-    Collector.collect(objects, 1, 0);
+    Collector.collect(objects, 0, 0, List.of());
+    Collector.collect(objects, 1, 0, List.of());
     assertThat(strays).allSatisfy(stray -> assertThat(objects.get(stray)).isEqualTo(BYTES));
   }
 
@@ -132,7 +189,7 @@ class CollectorTest {
     Path drafts = Files.createDirectories(folder.resolve(".unfinished"));
     Files.setLastModifiedTime(Files.write(drafts.resolve("old"), BYTES), FileTime.fromMillis(1));
     Files.write(drafts.resolve("new"), BYTES);
-    Collector.collect(objects, 0, 0);
+    Collector.collect(objects, 0, 0, List.of());
     assertThat(drafts.toFile().list()).containsExactly("new");
   }
 
@@ -152,17 +209,23 @@ class CollectorTest {
   @MethodSource("seeds")
   void noCollectorDeletesWhatIsHeldEvenWithoutAGrace(int seed) {
     Random random = new Random(seed);
-    Runnable collect = () -> Collector.collect(objects, 0, 0);
+    Runnable collect = () -> collectAndHeal(objects);
     for (int turn = 0; turn < 60; turn++) {
       if (random.nextBoolean()) {
         holdOrRelease(new Archive(interrupted(random, collect), "one", folder), random);
       } else {
-        Collector.collect(interrupted(random, () -> holdOrRelease(archive, random)), 0, 0);
+        collectAndHeal(interrupted(random, () -> holdOrRelease(archive, random)));
       }
       if (root != null) {
         assertThat(archive.read(sha256, 0, 3)).isEqualTo(BYTES);
       }
     }
+  }
+
+  private void collectAndHeal(ObjectStore store) {
+    Collector.collect(store, 0, 0, List.of())
+        .misjudged()
+        .forEach(new Archive(store, "one", folder)::heal);
   }
 
   private void holdOrRelease(Archive holder, Random random) {

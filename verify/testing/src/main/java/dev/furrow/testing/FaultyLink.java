@@ -107,10 +107,14 @@ public final class FaultyLink implements AutoCloseable {
 
     /** A listing's page with just these elements. */
     static Fault page(String elements) {
-      String xml = "<ListBucketResult>" + elements + "</ListBucketResult>";
+      return answer("200 OK", "<ListBucketResult>" + elements + "</ListBucketResult>");
+    }
+
+    /** A whole answer in place of the store's. */
+    static Fault answer(String status, String xml) {
       return new Answered(
           answer ->
-              "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: "
+              "HTTP/1.1 " + status + "\r\nConnection: close\r\nContent-Length: "
                   + xml.length()
                   + END_OF_HEAD
                   + xml);

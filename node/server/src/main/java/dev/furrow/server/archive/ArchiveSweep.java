@@ -4,6 +4,7 @@ import dev.furrow.archive.Archive;
 import dev.furrow.archive.Collector;
 import dev.furrow.backup.ArchiveSeeds;
 import dev.furrow.backup.Pruner;
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.Futures;
@@ -14,7 +15,10 @@ import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,7 @@ public final class ArchiveSweep implements AutoCloseable {
   private long outdatedAt;
   private Set<String> suspects = Set.of();
   private long suspectsOf;
+  private Queue<String> misjudged = new ArrayDeque<>();
   private long collectedAt = Times.BEGINNING;
   private long sweptAt = Times.BEGINNING;
 
@@ -67,8 +72,10 @@ public final class ArchiveSweep implements AutoCloseable {
     if (!others.isEmpty()) {
       return "the restore points of the clusters " + others + " to be deleted";
     }
-    deleted.increment(
-        Collector.collect(archive.objects(), timeline.time(), Math.min(GRACE, Times.of(grace))));
+    if (!collects(archive, timeline.time(), Math.min(GRACE, Times.of(grace)))) {
+      renewRoots.run();
+      return "each shard's list of files";
+    }
     archive.objects().discardUnfinished(DEAD_UPLOAD);
     // What a root names now was purged, so only what none named at the first look may not be.
     Set<String> unneeded = Collector.unneededBy(cluster, archive.objects());
@@ -81,7 +88,7 @@ public final class ArchiveSweep implements AutoCloseable {
     if (!suspects.isEmpty()) {
       return "replaced files to be deleted, which another cluster's roots may prevent";
     }
-    Pruner.deleteStrayLogs(purge.leftNodesAt(), archive, cluster);
+    Pruner.deleteStrays(purge.leftNodesAt(), archive, cluster);
     return null;
   }
 
@@ -93,15 +100,48 @@ public final class ArchiveSweep implements AutoCloseable {
 
   private synchronized void sweepIfDue() {
     long now = timeline.time();
+    boolean sweeps = sweptAt <= now - Rounds.LENGTH;
+    boolean isCollectionDue = collectedAt <= now - COLLECTS_EVERY;
     if (timeline.isLeader()
-        && sweptAt <= now - Rounds.LENGTH
+        && (sweeps || isCollectionDue || !misjudged.isEmpty())
         && node.findLabelled() instanceof Archive archive) {
-      releaseRoots(archive);
-      if (collectedAt <= now - COLLECTS_EVERY) {
-        deleted.increment(Collector.collect(archive.objects(), now, GRACE));
+      if (sweeps) {
+        releaseRoots(archive);
+        sweptAt = now;
+      }
+      if (isCollectionDue && collects(archive, now, GRACE)) {
         collectedAt = now;
       }
-      sweptAt = now;
+      healSome(archive);
+    }
+  }
+
+  /** Only once the archive shows a root of each shard, so that an empty list deletes nothing. */
+  private boolean collects(Archive archive, long now, long grace) {
+    Catalog catalog = timeline.catalog();
+    List<String> ofStores = archive.roots(StoreRoot.FOLDER);
+    if (!StoreRoot.cover(catalog.shardMap().ids(), ofStores)) {
+      return false;
+    }
+    List<String> known =
+        Stream.of(
+                ofStores,
+                Pruner.rootsOfBases(archive, catalog.cluster().id()),
+                List.of(ArchiveSeeds.ROOT))
+            .flatMap(List::stream)
+            .map(archive::rootKey)
+            .toList();
+    Collector.Outcome outcome = Collector.collect(archive.objects(), now, grace, known);
+    deleted.increment(outcome.deleted());
+    misjudged = new ArrayDeque<>(outcome.misjudged());
+    return true;
+  }
+
+  /** All of history may have to be read, and a purge must get its turn meanwhile. */
+  private void healSome(Archive archive) {
+    long end = System.nanoTime() + ArchiveKeeper.PAUSE.toNanos();
+    while (System.nanoTime() - end < 0 && misjudged.poll() instanceof String mark) {
+      archive.heal(mark);
     }
   }
 

@@ -68,6 +68,14 @@ record StoreRoot(Copy copy, long time, String id) {
         .toList();
   }
 
+  /** Whether each shard has a root among these, of any copy. */
+  static boolean cover(List<Integer> shards, List<String> names) {
+    return names.stream()
+        .map(name -> parse(name).copy.shard)
+        .collect(Collectors.toSet())
+        .containsAll(shards);
+  }
+
   static boolean areAllAfter(long time, List<StoreRoot> roots, List<ShardPlacement> placements) {
     Map<Copy, Long> newest =
         newestTimes(roots.stream().filter(root -> root.id.endsWith(CONFIRMED)).toList());
