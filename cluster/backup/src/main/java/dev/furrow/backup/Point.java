@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param through the newest instant that this or an earlier point can restore, or 0
  * @param registrySince the rulings have no hole from then on
  * @param rulings those that did more than cut
+ * @param witness names a committed entry of about this time. Releases before 0.7.0 neither write
+ *     nor heed it.
  */
 record Point(
     Id id,
@@ -19,7 +21,8 @@ record Point(
     long registrySince,
     List<byte[]> rulings,
     List<ArchivedProgress> tracks,
-    List<Stretch> stretches) {
+    List<Stretch> stretches,
+    @Nullable String witness) {
   record Id(Chapter chapter, long time) {}
 
   static Point following(
@@ -28,14 +31,22 @@ record Point(
       long registrySince,
       List<byte[]> rulings,
       List<ArchivedProgress> tracks,
-      List<Stretch> stretches) {
+      List<Stretch> stretches,
+      @Nullable String witness) {
     long through = last == null ? 0 : last.through;
     long reached = tracks.stream().mapToLong(ArchivedProgress::time).reduce(id.time, Math::min);
     if (since(registrySince, tracks) <= reached) {
       through = Math.max(through, reached);
     }
     return new Point(
-        id, last == null ? 0 : last.time(), through, registrySince, rulings, tracks, stretches);
+        id,
+        last == null ? 0 : last.time(),
+        through,
+        registrySince,
+        rulings,
+        tracks,
+        stretches,
+        witness);
   }
 
   long time() {

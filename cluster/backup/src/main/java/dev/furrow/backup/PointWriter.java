@@ -1,6 +1,7 @@
 package dev.furrow.backup;
 
 import dev.furrow.archive.ObjectStore;
+import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
@@ -11,6 +12,7 @@ import dev.furrow.replication.AcceptedLog;
 import dev.furrow.store.Rounds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,9 @@ public final class PointWriter {
   public interface Cluster {
     RegistryNews newsAfter(long time, boolean withSnapshot);
 
+    /** Names the newest entry that is known to be committed, for {@link LastRecord}. */
+    @Nullable String witness();
+
     /** Calls a node's {@link Shipper}. */
     CompletableFuture<byte[]> ship(String node, byte[] request);
   }
@@ -42,6 +47,7 @@ public final class PointWriter {
   private final Cluster cluster;
   private final Duration patience;
   private final Map<String, CompletableFuture<byte[]>> asked = new TreeMap<>();
+  private final LogSources sources = new LogSources();
 
   /** Whether {@code last} is surely in the archive, in a chapter of this writer. */
   private boolean writing;
@@ -132,7 +138,7 @@ public final class PointWriter {
     long staleBy = Math.max(time - period, distrustedThrough);
     Map<String, List<ArchivedProgress>> byNode = new TreeMap<>();
     for (ArchivedProgress track : tracksAt(news).values()) {
-      if (news.catalog().placement(track.shard()).primary() instanceof String node
+      if (sources.of(track, news.catalog().placement(track.shard())) instanceof String node
           && !asked.containsKey(node)) {
         byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(track);
       }
@@ -176,11 +182,16 @@ public final class PointWriter {
     }
     Map<Integer, ArchivedProgress> tracks = tracksAt(news);
     List<Stretch> stretches = new ArrayList<>();
-    List<Shipment> shipments = takeShipments();
-    for (Shipment shipment : shipments) {
-      for (Shipment.Part part : shipment.parts()) {
-        if (part.from().equals(tracks.get(part.from().shard()))) {
-          tracks.put(part.from().shard(), after(part, news.time()));
+    Catalog catalog = news.catalog();
+    Map<String, Shipment> byNode = takeShipments();
+    Collection<Shipment> shipments = byNode.values();
+    for (Map.Entry<String, Shipment> sent : byNode.entrySet()) {
+      for (Shipment.Part part : sent.getValue().parts()) {
+        int shard = part.from().shard();
+        if (part.from().equals(tracks.get(shard))
+            && (!part.restarts()
+                || sources.givesUp(sent.getKey(), part, catalog.placement(shard)))) {
+          tracks.put(shard, after(part, news.time()));
           stretches.addAll(part.stretches());
         }
       }
@@ -193,9 +204,11 @@ public final class PointWriter {
             goesOn ? Objects.requireNonNull(before).registrySince() : news.time(),
             goesOn ? Objects.requireNonNull(news.rulings()) : List.of(),
             List.copyOf(tracks.values()),
-            stretches);
+            stretches,
+            cluster.witness());
     objects.get().put(point);
     last = point;
+    point.tracks().forEach(track -> sources.note(track, catalog.placement(track.shard())));
     through = point.through();
     promised = before == null ? 0 : before.through();
     writing = true;
@@ -242,15 +255,16 @@ public final class PointWriter {
     return tracks;
   }
 
-  private List<Shipment> takeShipments() {
-    List<Shipment> shipments = new ArrayList<>();
+  private Map<String, Shipment> takeShipments() {
+    Map<String, Shipment> shipments = new TreeMap<>();
     for (var call : List.copyOf(new TreeMap<>(asked).entrySet())) {
       if (call.getValue().isDone()) {
         asked.remove(call.getKey());
         try {
-          shipments.add(Json.read(Futures.await(call.getValue()), Shipment.class));
+          shipments.put(call.getKey(), Json.read(Futures.await(call.getValue()), Shipment.class));
         } catch (FurrowException e) {
-          shipments.add(new Shipment(List.of(), false, call.getKey() + ": " + e.getMessage()));
+          shipments.put(
+              call.getKey(), new Shipment(List.of(), false, call.getKey() + ": " + e.getMessage()));
         }
       }
     }

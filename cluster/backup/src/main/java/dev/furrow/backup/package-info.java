@@ -10,7 +10,7 @@
  * its own.
  *
  * <p>A shard's {@link dev.furrow.backup.ArchivedProgress} is <b>unstarted</b>, then <b>logging</b>,
- * and <b>restorable</b> once it has a base. It is logging again if its node has trimmed what was
+ * and <b>restorable</b> once it has a base. It is logging again if every copy has trimmed what was
  * not shipped, and unstarted if the registry has lost entries.
  *
  * <p>The invariants, which {@code verify/models/points.py} checks:

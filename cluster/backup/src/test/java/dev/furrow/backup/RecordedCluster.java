@@ -18,6 +18,7 @@ import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -81,6 +82,7 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
   final List<Runnable> lateAnswers = new ArrayList<>();
   final NavigableMap<Long, Catalog> catalogs = new TreeMap<>();
   final Storage storage = new Storage(64 << 20, 1, SegmentHook.NONE);
+  final List<String> down = new ArrayList<>();
   double late;
   private final Path folder;
   private final Random random;
@@ -90,6 +92,7 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
   private final List<List<Logged>> logs = new ArrayList<>();
   private final int[] trimmed;
   private final Map<String, Shipper> shippers = new HashMap<>();
+  private final Map<String, Integer> rebuiltAt = new HashMap<>();
   private TimeRange missed = new TimeRange(0, 0);
   private long rulingsKeptAfter;
   private long now;
@@ -227,7 +230,14 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
 
   void restart(String node) {
     Bases bases = new Bases(archive, id, stores::get, this::time, uploads::add);
-    shippers.put(node, new Shipper(archive, id, this::logAfter, bases, folder));
+    shippers.put(
+        node,
+        new Shipper(
+            archive,
+            id,
+            (shard, position, time, _) -> logAfter(node, shard, position, time),
+            bases,
+            folder));
   }
 
   void pass(long time) {
@@ -239,6 +249,11 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
     trimmed[shard] = logs.get(shard).size();
   }
 
+  /** The shard's primary was copied from a peer's store just now, and has no earlier log. */
+  void rebuildPrimary(int shard) {
+    rebuiltAt.put(catalog().placement(shard).primary() + shard, logs.get(shard).size());
+  }
+
   void forgetRulings() {
     rulingsKeptAfter = now;
   }
@@ -248,9 +263,9 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
   }
 
   private CompletableFuture<Optional<AcceptedLog>> logAfter(
-      int shard, long position, long time, long maxBytes) {
+      String node, int shard, long position, long time) {
     List<Logged> log = logs.get(shard);
-    if (position < trimmed[shard]) {
+    if (position < Math.max(trimmed[shard], rebuiltAt.getOrDefault(node + shard, 0))) {
       return completedFuture(
           Optional.of(new AcceptedLog(false, List.of(), new Progress(log.size(), now))));
     }
@@ -281,7 +296,15 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
   }
 
   @Override
+  public String witness() {
+    return "the entry of " + now;
+  }
+
+  @Override
   public CompletableFuture<byte[]> ship(String node, byte[] request) {
+    if (down.contains(node)) {
+      return CompletableFuture.failedFuture(FurrowException.unavailable("it is down"));
+    }
     Executor way = random.nextDouble() < late ? lateAnswers::add : Runnable::run;
     return CompletableFuture.supplyAsync(() -> shippers.get(node).ship(request), way);
   }

@@ -162,9 +162,47 @@ class RestoreSimulationTest {
     assertThat(refusal).contains("--at", "`as_of`");
   }
 
+  /** Returns an instant of it. */
+  private long rebuildAPrimaryInAnOutage() {
+    cluster.objects.away = true;
+    cluster.write(1, LoadState.STREAMED);
+    long during = cluster.time();
+    cluster.write(1, LoadState.STREAMED);
+    cluster.rebuildPrimary(1);
+    cluster.write(1, LoadState.STREAMED);
+    cluster.objects.away = false;
+    return during;
+  }
+
+  @Test
+  void anotherCopyShipsTheLogThatThePrimaryLacks() throws IOException {
+    found(1);
+    long during = rebuildAPrimaryInAnOutage();
+    settle();
+
+    assertRestores(during);
+    assertRestores(leader.through());
+  }
+
+  @Test
+  void recordingGoesOnIfThatCopyIsDown() throws IOException {
+    found(1);
+    String primary = cluster.catalog().placement(1).primary();
+    for (int shard = 0; shard < SHARDS; shard++) {
+      if (!cluster.catalog().placement(shard).primary().equals(primary)) {
+        cluster.changePrimary(shard);
+      }
+    }
+    RecordedCluster.NODES.stream().filter(node -> !node.equals(primary)).forEach(cluster.down::add);
+    rebuildAPrimaryInAnOutage();
+    settle();
+
+    assertRestores(leader.through());
+  }
+
   @Test
   @KnownBug(failsWith = "an instant of the outage")
-  void anInstantOfAnOutageIsRestoredThoughAPrimaryLacksItsLog() throws IOException {
+  void anInstantOfAnOutageIsRestoredThoughNoCopyHasItsLog() throws IOException {
     found(1);
     cluster.objects.away = true;
     cluster.write(1, LoadState.STREAMED);

@@ -26,6 +26,7 @@ import dev.furrow.timeline.feed.Feed;
 import dev.furrow.timeline.feed.FoundedFlag;
 import dev.furrow.timeline.feed.LeaderLocator;
 import dev.furrow.timeline.feed.Memory;
+import dev.furrow.timeline.feed.OutsideWitness;
 import dev.furrow.timeline.feed.Pulse;
 import dev.furrow.timeline.feed.Sighting;
 import dev.furrow.timeline.feed.Submitter;
@@ -92,6 +93,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   private final Peers peers;
   private final Whereabouts whereabouts;
   private final Memory memory;
+  private final OutsideWitness outside;
   private final LeaderLocator locator;
   private final Pulse pulse;
   private final Submitter submitter;
@@ -121,6 +123,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
             settings.folder(),
             settings.identityFolder().resolve("seen-by-" + local.name()),
             new FoundedFlag(settings.identityFolder(), local.cluster().id()));
+    outside = new OutsideWitness(memory, feed);
     memory.addresses().forEach((node, address) -> peers.learn(new Peers.Peer(node, address)));
     locator = new LeaderLocator(Seating.foundingMembers(local.cluster().founders()));
     pulse = new Pulse(peers, locator, settings.contact(), vitals, this::heartbeat);
@@ -161,6 +164,19 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   /** Names the leader whose entry this node was fed last, by the time of its first. */
   public long reign() {
     return feed.entry().reign();
+  }
+
+  public OutsideWitness outsideWitness() {
+    return outside;
+  }
+
+  public TimelineSettings settings() {
+    return settings;
+  }
+
+  /** It is known before the catalog is. */
+  public String clusterId() {
+    return local.cluster().id().toString();
   }
 
   public void start() {
@@ -218,7 +234,7 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
         feed.base(),
         reports.get(),
         memory.sighting(feed) instanceof Sighting sighting ? sighting.asArrival() : null,
-        memory.claims(feed),
+        outside.allClaims(),
         vitals.summary());
   }
 
@@ -551,7 +567,12 @@ public final class NodeTimeline implements Timeline, AutoCloseable {
   private final class MemberHost implements Member.Host {
     @Override
     public boolean hasHistory() {
-      return heardOfHistory || memory.hasHistory() || wasFed();
+      return heardOfHistory || memory.hasHistory() || outside.hasHistory() || wasFed();
+    }
+
+    @Override
+    public OutsideWitness outsideWitness() {
+      return outside;
     }
 
     @Override

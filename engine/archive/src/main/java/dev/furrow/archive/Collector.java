@@ -40,7 +40,8 @@ public final class Collector {
    * @param knownRoots keys that the caller has learnt of in another way. If the listing of all
    *     roots lacks one that exists, this throws before it has changed anything.
    */
-  public static Outcome collect(ObjectStore objects, long now, long grace, Collection<String> knownRoots) {
+  public static Outcome collect(
+      ObjectStore objects, long now, long grace, Collection<String> knownRoots) {
     List<String> marks = objects.keys(CONDEMNED).stream().filter(MARK.asMatchPredicate()).toList();
     // An object that comes later may have a root that is not read, and would be condemned in vain.
     Set<Long> earlier = new HashSet<>();
@@ -81,11 +82,12 @@ public final class Collector {
     Set<String> unneeded = new HashSet<>(objects.keys(FolderObjects.UNFINISHED + "/"));
     objects.listTwice(
         FILES,
-        ownKeysTo(key -> {
-          if (!named.contains(shortened(Archive.sha256Of(key)))) {
-            unneeded.add(Archive.sha256Of(key));
-          }
-        }));
+        ownKeysTo(
+            key -> {
+              if (!named.contains(shortened(Archive.sha256Of(key)))) {
+                unneeded.add(Archive.sha256Of(key));
+              }
+            }));
     return unneeded;
   }
 

@@ -100,7 +100,8 @@ class CollectorTest {
     archive.hold("a", Set.of(sha256));
     archive.upload(sha256, file);
     Files.write(folder.resolve("roots/one/a"), BYTES);
-    assertThatThrownBy(() -> Collector.collect(objects, 0, 0, List.of())).isInstanceOf(ArchiveException.class);
+    assertThatThrownBy(() -> Collector.collect(objects, 0, 0, List.of()))
+        .isInstanceOf(ArchiveException.class);
     assertThat(archive.has(sha256)).isTrue();
   }
 

@@ -52,7 +52,9 @@ class WrongAnswersTest {
     return digest;
   }
 
-  /** Runs a check once for each of its reads and listings, which then says that nothing is there. */
+  /**
+   * Runs a check once for each of its reads and listings, which then says that nothing is there.
+   */
   private static void withEachAbsence(Runnable check) {
     int turn = 0;
     do {

@@ -70,9 +70,7 @@ class FaultyArchiveLinkTest {
 
     // As a cut listing left them under 0.6.0.
     List<String> marks =
-        keys("prod/files/")
-            .map(key -> key.replace("/files/", "/condemned/") + "/1")
-            .toList();
+        keys("prod/files/").map(key -> key.replace("/files/", "/condemned/") + "/1").toList();
     marks.forEach(mark -> S3.put(mark, ""));
     LINK.falter(69, 0.1);
     client.post("/v1/erasures", Map.of("entity_type", "borrower", "entity", 0, "reason", "asked"));
@@ -155,6 +153,10 @@ class FaultyArchiveLinkTest {
   }
 
   private static void eventually(Callable<Boolean> condition) {
-    await().pollInterval(Duration.ofSeconds(1)).atMost(4, MINUTES).ignoreExceptions().until(condition);
+    await()
+        .pollInterval(Duration.ofSeconds(1))
+        .atMost(4, MINUTES)
+        .ignoreExceptions()
+        .until(condition);
   }
 }

@@ -114,7 +114,9 @@ public final class FaultyLink implements AutoCloseable {
     static Fault answer(String status, String xml) {
       return new Answered(
           answer ->
-              "HTTP/1.1 " + status + "\r\nConnection: close\r\nContent-Length: "
+              "HTTP/1.1 "
+                  + status
+                  + "\r\nConnection: close\r\nContent-Length: "
                   + xml.length()
                   + END_OF_HEAD
                   + xml);

@@ -162,7 +162,10 @@ final class Fanout {
   private void hearWitnesses() {
     Arbiter arbiter = new Arbiter(state.reigns(), position.term(), roll.voters().size());
     for (Subscriber subscriber : subscribers.values()) {
-      if (subscriber.beforeTick instanceof Heartbeat word && subscriber.needsStart(word)) {
+      // A node that is being fed claims this leader's own entry, and any that it has heard of
+      // since.
+      if (subscriber.beforeTick instanceof Heartbeat word
+          && (subscriber.needsStart(word) || word.claims().size() > 1)) {
         for (Heartbeat.Claim claim : word.claims()) {
           if (arbiter.judge(subscriber.node, claim) instanceof Dispute found) {
             refuted = true;
@@ -179,8 +182,8 @@ final class Fanout {
   private void haltFollowers(Dispute dispute) {
     String reason =
         dispute.witness()
-            + " has seen registry entries that this node's registry lacks, so most of its members"
-            + " were started on old disks. Start this node again: it will serve nothing, and the"
+            + " has seen registry entries that this node's registry lacks, or read of them in the"
+            + " archive, so most of its members were started on old disks. Start this node again: it will serve nothing, and the"
             + " members' logs say what to do";
     for (Subscriber subscriber : subscribers.values()) {
       Stream<Bookmark> seen = subscriber.newest.claims().stream().map(Heartbeat.Claim::entry);

@@ -7,6 +7,7 @@ import dev.furrow.net.LocalNode;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.Transport;
 import dev.furrow.timeline.TimelineSettings;
+import dev.furrow.timeline.feed.OutsideWitness;
 import dev.furrow.timeline.leader.RegistryReplica;
 import dev.furrow.timeline.leader.Surroundings;
 import dev.furrow.timeline.placement.Seating;
@@ -60,6 +61,8 @@ public final class Member implements AutoCloseable {
     @Nullable Membership membership();
 
     Testimony testimony();
+
+    OutsideWitness outsideWitness();
 
     /** Whether a registry has fed the node since its process started. */
     boolean wasFed();
@@ -276,18 +279,22 @@ public final class Member implements AutoCloseable {
   }
 
   private boolean isListening() {
-    return System.nanoTime() - listensUntil < 0 && !host.registryIsWorking();
+    return (System.nanoTime() - listensUntil < 0 || host.outsideWitness().isAwaited())
+        && !host.registryIsWorking();
   }
 
   private Duration seekFoundersSeat() throws IOException {
     if (isListening()) {
       return STEP;
     }
+    boolean isFirst = self().node().equals(foundingMembers.getFirst());
+    if (isFirst && host.outsideWitness().isOwed() && !host.hasHistory()) {
+      complain("This node founds no cluster until it can read the archive, which may know of one");
+      return STEP;
+    }
     Map<String, DiskReport> reports = inquiries.ask(foundingMembers, null);
     Seat seat = Founding.seatFor(self(), foundingMembers, reports, RandomIds::next);
-    if (seat != null
-        && self().node().equals(foundingMembers.getFirst())
-        && !node.memory().canRecordFounding()) {
+    if (seat != null && isFirst && !node.memory().canRecordFounding()) {
       complain(
           "Can't write the file `founded` into the identity folder, so a lost disk would found this"
               + " cluster again. It waits until that folder is writable");

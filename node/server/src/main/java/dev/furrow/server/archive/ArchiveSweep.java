@@ -17,10 +17,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
-import java.util.stream.Stream;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The registry's leader releases outdated {@link StoreRoot}s each round, and collects each day. */

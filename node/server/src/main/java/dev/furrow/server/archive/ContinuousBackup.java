@@ -1,6 +1,7 @@
 package dev.furrow.server.archive;
 
 import dev.furrow.archive.Archive;
+import dev.furrow.archive.ObjectStore;
 import dev.furrow.backup.Bases;
 import dev.furrow.backup.PointScrub;
 import dev.furrow.backup.PointWriter;
@@ -24,9 +25,10 @@ import dev.furrow.server.scheduling.Job;
 import dev.furrow.server.scheduling.Periodic;
 import dev.furrow.store.ShardStore;
 import dev.furrow.store.pacing.Background;
-import dev.furrow.timeline.Timeline;
+import dev.furrow.timeline.NodeTimeline;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,10 +59,11 @@ public final class ContinuousBackup implements AutoCloseable {
   private record Turn(PointWriter writer, PointScrub scrub, long began) {}
 
   private final Transport transport;
-  private final Timeline timeline;
+  private final NodeTimeline timeline;
   private final ShardHost shards;
   private final NodeArchive archive;
   private final ExecutorService uploads = Background.BULK.pool("backup", 2);
+  private final ArchiveWitness witness;
   private final BackupScrub fullScrub;
   private final Periodic recording;
   private final Periodic pruning;
@@ -73,14 +76,16 @@ public final class ContinuousBackup implements AutoCloseable {
 
   public ContinuousBackup(
       Transport transport,
-      Timeline timeline,
+      NodeTimeline timeline,
       ShardHost shards,
       NodeArchive archive,
-      MeterRegistry metrics) {
+      MeterRegistry metrics)
+      throws IOException {
     this.transport = transport;
     this.timeline = timeline;
     this.shards = shards;
     this.archive = archive;
+    witness = new ArchiveWitness(timeline);
     transport.on(
         MessageType.SHIP_LOGS,
         (_, order) -> CompletableFuture.supplyAsync(() -> ship(order), Thread::startVirtualThread));
@@ -180,7 +185,7 @@ public final class ContinuousBackup implements AutoCloseable {
       if (own == null) {
         // A leader that carries on from one disk first says what was lost.
         long began = Futures.await(timeline.barrier());
-        var writer = new PointWriter(() -> connection().objects(), cluster(), new Calls(), BEAT);
+        var writer = new PointWriter(this::objectsForPoints, cluster(), new Calls(), BEAT);
         turn = own = new Turn(writer, new PointScrub(writer, cluster()), began);
       }
       // Only now, since the turn counts the age that raises the alert.
@@ -268,6 +273,12 @@ public final class ContinuousBackup implements AutoCloseable {
     throw FurrowException.unavailable("it has not heard of the archive yet");
   }
 
+  private ObjectStore objectsForPoints() {
+    ObjectStore objects = connection().objects();
+    witness.requireAgreement();
+    return objects;
+  }
+
   private String cluster() {
     return timeline.catalog().cluster().id();
   }
@@ -311,6 +322,7 @@ public final class ContinuousBackup implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    witness.close();
     recording.close();
     pruning.close();
     withdrawing.close();
@@ -321,6 +333,11 @@ public final class ContinuousBackup implements AutoCloseable {
     @Override
     public RegistryNews newsAfter(long time, boolean withSnapshot) {
       return Futures.await(timeline.newsAfter(time, withSnapshot));
+    }
+
+    @Override
+    public String witness() {
+      return timeline.outsideWitness().toRecord();
     }
 
     @Override
