@@ -704,3 +704,4 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1704](bugs/1704-restored-database.md) | A database that went back in time kept its lost changes |
 | [1705](bugs/1705-clocks-and-positions-misorder.md) | A fast clock, a compressed log and a grown topic misordered changes |
 | [1706](bugs/1706-reload-counts-twice.md) | A table that was truncated and filled again counted twice |
+| [1890](bugs/1890-changed-key-of-changes-an-answer.md) | Changing a field's `key_of` changed an old answer |

@@ -3,12 +3,14 @@ package dev.furrow.catalog;
 import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.Field;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.KeyField;
 import dev.furrow.core.Level;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Where tables may name erased entities other than their own. */
@@ -24,12 +26,37 @@ public final class KeyFields {
         : List.of();
   }
 
+  /**
+   * The {@link KeyField#index}es at which a table's rows may lack an erased key. No apply makes
+   * them fewer, as it may those of {@link #of}: {@code key_of} can be changed, but never taken
+   * away.
+   */
+  public static int[] everIn(Catalog catalog, int tableId) {
+    if (catalog.erasures().isEmpty()
+        || !(catalog.findTable(tableId) instanceof Table table)
+        || !catalog.cluster().level().isAtLeast(Level.V0_6)) {
+      return new int[0];
+    }
+    Set<String> types = catalog.erasures().entityTypes();
+    List<Field> fields = table.schema().fields();
+    return IntStream.concat(
+            IntStream.range(0, fields.size())
+                .filter(i -> fields.get(i).keyOf() != null || types.contains(fields.get(i).name())),
+            otherId(table) instanceof String id && types.contains(id)
+                ? IntStream.of(indexOfId(table))
+                : IntStream.empty())
+        .toArray();
+  }
+
+  private static int indexOfId(Table table) {
+    return table.schema().hasIds() ? KeyField.ID : KeyField.VIEW_ID;
+  }
+
   /** A flattened feed looks its ids up as it stores rows, so copies must not lose them apart. */
   private static List<KeyField> among(Table table, Set<String> types) {
     List<KeyField> found = KeyField.among(table.schema().fields(), types);
     if (otherId(table) instanceof String id && types.contains(id) && !table.hasFixedEntity()) {
-      int index = table.schema().hasIds() ? KeyField.ID : KeyField.VIEW_ID;
-      found.add(new KeyField(index, FieldType.STRING, id));
+      found.add(new KeyField(indexOfId(table), FieldType.STRING, id));
     }
     return found;
   }

@@ -166,7 +166,7 @@ final class Availability {
       boolean hasNone =
           !doubtsAll
               && Stream.of(strictest)
-                  .allMatch(need -> KeyFields.of(catalog, need.tableId()).isEmpty());
+                  .allMatch(need -> KeyFields.everIn(catalog, need.tableId()).length == 0);
       known = new KeyReaders(catalog, hasNone ? List.of() : subjects, doubtsAll);
       keyReaders = known;
     }

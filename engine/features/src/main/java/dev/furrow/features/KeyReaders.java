@@ -52,7 +52,7 @@ final class KeyReaders {
     return doubtsAll && catalog.findTable(tableId) != null
         ? IntStream.range(KeyField.VIEW_ID, catalog.table(tableId).schema().fields().size())
             .toArray()
-        : KeyFields.of(catalog, tableId).stream().mapToInt(KeyField::index).toArray();
+        : KeyFields.everIn(catalog, tableId);
   }
 
   boolean isFor(Catalog catalog, boolean doubtingAll) {

@@ -45,6 +45,7 @@ class NamedKeysTest {
         - {name: drawn, version: 1, team: cards, source: draws, features: {all: {agg: count, window: 5d}}}
         - {name: asked, version: 1, team: cards, inputs: {borrower: long}, features: {twice: {expr: 2 * borrower}}}
         - {name: sold, version: 1, team: cards, source: sales, features: {
+            payers: {agg: count_distinct, of: payer, window: 5d},
             buyers: {agg: count_distinct, of: borrower, window: 5d},
             total: {agg: sum, of: amount, window: 5d}}}
       """
@@ -131,6 +132,11 @@ class NamedKeysTest {
 
       assertThat(history().toString()).doesNotContain("annq7x");
       assertThat(StoredFiles.withAny(List.of("annq7x"), CLUSTER)).isEmpty();
+
+      owner.apply(declared.replace("key_of: borrower", "key_of: shop"));
+      assertThatThrownBy(() -> read("payers", before)).hasMessageContaining("erased");
+      assertThat(read("payers", null).toString()).contains("\"value\":1", "\"degraded\":true");
+      assertThat(read("total", null).toString()).doesNotContain("degraded\":true");
     }
   }
 

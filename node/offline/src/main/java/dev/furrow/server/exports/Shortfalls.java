@@ -166,7 +166,9 @@ final class Shortfalls {
     return new OfShard(
         Watermarks.of(catalog, table.id(), store.keptWatermarks(), question.asOf()),
         rejects(store, catalog, question),
-        KeyFields.of(catalog, table.id()).isEmpty() ? 0 : erasedKeys(store, catalog, question));
+        KeyFields.everIn(catalog, table.id()).length == 0
+            ? 0
+            : erasedKeys(store, catalog, question));
   }
 
   /** Those that stood at the instant, and that nothing had made up for. */
