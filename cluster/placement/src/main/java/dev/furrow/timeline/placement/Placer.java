@@ -429,7 +429,11 @@ public final class Placer {
               placement,
               epoch.primary(),
               watch.caughtUpAt,
-              node -> !catalog.splits().underWay() && keepsUp(node) && probation.isOver(node));
+              node ->
+                  !catalog.splits().underWay()
+                      && keepsUp(node)
+                      && isAtEase(node)
+                      && probation.isOver(node));
       if (lighter == null || !handingOver.add(lighter)) {
         return null;
       }

@@ -112,6 +112,10 @@ final class Primaries {
 
   /** Whether it leads fewer shards than it would if one more node were out. */
   boolean hasRoom(String node) {
+    return leadsUnderItsShare(node, 1);
+  }
+
+  private boolean leadsUnderItsShare(String node, int moreOut) {
     if (sound < 0) {
       sound =
           catalog.nodes().stream()
@@ -119,7 +123,7 @@ final class Primaries {
               .filter(one -> !one.draining())
               .count();
     }
-    return led.of(node) * (sound - 1) < catalog.placements().size();
+    return led.of(node) * (sound - moreOut) < catalog.placements().size();
   }
 
   /** Whether one of the node's copies lags, or is still opening. */
@@ -152,12 +156,19 @@ final class Primaries {
    */
   @Nullable String lighter(
       ShardPlacement placement, String primary, long caughtUpAt, Predicate<String> keepsUp) {
-    return placement.members().stream()
-        .filter(node -> roster.isSettled(node) && !roster.isSlow(node) && !isDraining(node))
-        .filter(node -> isCurrent(node, placement.shard(), caughtUpAt))
-        .filter(
-            node ->
-                isDraining(primary) || (led.of(node) + 1 < led.of(primary) && keepsUp.test(node)))
+    List<String> able =
+        placement.members().stream()
+            .filter(node -> roster.isSettled(node) && !roster.isSlow(node) && !isDraining(node))
+            .filter(node -> isCurrent(node, placement.shard(), caughtUpAt))
+            .toList();
+    int fewest = able.stream().mapToInt(led::of).min().orElse(0);
+    // One that has its share would only pass the shard on, once a lighter one may have it.
+    Predicate<String> evensOut =
+        node ->
+            led.of(node) + 1 < led.of(primary)
+                && (led.of(node) == fewest || leadsUnderItsShare(node, 0));
+    return able.stream()
+        .filter(node -> isDraining(primary) || (evensOut.test(node) && keepsUp.test(node)))
         .min(comparingInt(led::of))
         .orElse(null);
   }

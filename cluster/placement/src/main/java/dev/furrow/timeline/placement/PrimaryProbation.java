@@ -1,8 +1,11 @@
 package dev.furrow.timeline.placement;
 
+import static java.util.Collections.min;
+
 import dev.furrow.catalog.shards.Epoch;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -11,16 +14,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says when a process that failed as a primary may have one back. One whose link is slow keeps up
  * for as long as it leads nothing, so it must first pass a test of its link. While it fails that,
- * or if it soon fails as a primary again, it is found {@linkplain SlowNodes slow}, and rests as any
- * slow node does.
+ * or if it soon fails as a primary again, it is found {@linkplain SlowNodes slow}. Each such try
+ * stops a shard's writes, so the tries become ever rarer. The node serves requests meanwhile.
  */
 final class PrimaryProbation {
   private static final Duration SOON = Duration.ofSeconds(30);
   private static final Duration BETWEEN_TESTS = Duration.ofSeconds(15);
 
+  private static final Duration FIRST_REST = Duration.ofSeconds(2);
+  private static final Duration LONGEST_REST = Duration.ofSeconds(512);
+
   private static final class Suspect {
     final long process;
     boolean isProven;
+    Duration rest = Duration.ZERO;
+    Duration failedAt = Duration.ZERO;
     @Nullable CompletableFuture<?> test;
     @Nullable Duration testFailedAt;
     @Nullable Duration triedAt;
@@ -48,6 +56,13 @@ final class PrimaryProbation {
     Suspect suspect = suspects.computeIfAbsent(node, _ -> new Suspect(epoch.processId()));
     if (suspect.triedAt != null && isWithin(SOON, suspect.triedAt)) {
       roster.blameLink(node);
+      suspect.rest =
+          suspect.rest.isZero()
+              ? FIRST_REST
+              : min(List.of(suspect.rest.multipliedBy(4), LONGEST_REST));
+      suspect.failedAt = roster.now();
+    } else if (suspect.triedAt != null) {
+      suspect.rest = Duration.ZERO;
     }
     suspect.isProven = false;
     suspect.triedAt = null;
@@ -65,7 +80,9 @@ final class PrimaryProbation {
     if (suspect == null || suspect.isProven) {
       return true;
     }
-    testIfDue(node, suspect);
+    if (!isWithin(suspect.rest, suspect.failedAt)) {
+      testIfDue(node, suspect);
+    }
     return false;
   }
 

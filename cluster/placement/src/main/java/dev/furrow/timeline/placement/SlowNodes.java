@@ -3,6 +3,7 @@ package dev.furrow.timeline.placement;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +37,10 @@ final class SlowNodes {
 
   private static final Duration UNKNOWN = Duration.ofDays(1);
   private static final Duration FIRST_REST = Duration.ofSeconds(2);
-  private static final Duration LONGEST_REST = Duration.ofSeconds(512);
+
+  /** With the wait for its primaries, a node that is well is back within half a minute. */
+  private static final Duration LONGEST_REST = Duration.ofSeconds(15);
+
   private static final int GROWTH = 4;
 
   /** Long enough for a node to have got all of its work back. */
@@ -60,7 +64,7 @@ final class SlowNodes {
   /** Takes over an earlier leader's verdict. */
   void inherit(String node, Symptom verdict, Duration now) {
     Case its = cases.computeIfAbsent(node, _ -> new Case());
-    convict(its, verdict, now);
+    convict(its, Set.of(verdict), now);
     its.ailedAt = now;
   }
 
@@ -78,12 +82,13 @@ final class SlowNodes {
     cases.keySet().retainAll(waits.keySet());
     Map<Symptom, Duration> limits =
         limits(waits.keySet().stream().filter(n -> !dead.contains(n)).map(waits::get).toList());
-    Map<String, Symptom> ailing = new HashMap<>();
+    Map<String, Set<Symptom>> ailing = new HashMap<>();
     waits.forEach(
         (node, own) -> {
           Case its = cases.computeIfAbsent(node, _ -> new Case());
-          if (symptom(own, limits) instanceof Symptom symptom) {
-            ailing.put(node, symptom);
+          Set<Symptom> symptoms = symptoms(own, limits);
+          if (!symptoms.isEmpty()) {
+            ailing.put(node, symptoms);
             its.ailingSince = Objects.requireNonNullElse(its.ailingSince, now);
             its.ailedAt = now;
           } else {
@@ -125,13 +130,18 @@ final class SlowNodes {
     return standing;
   }
 
-  private static void convict(Case its, Symptom symptom, Duration now) {
+  private static void convict(Case its, Set<Symptom> symptoms, Duration now) {
     if (its.verdict == null) {
       boolean isRelapse =
           its.rest.isPositive() && now.minus(its.releasedAt).compareTo(RELAPSE_WITHIN) < 0;
       Duration rest = isRelapse ? its.rest.multipliedBy(GROWTH) : FIRST_REST;
       its.rest = rest.compareTo(LONGEST_REST) < 0 ? rest : LONGEST_REST;
-      its.verdict = symptom;
+    }
+    // Nodes act on the verdict, so it names what ails one now. A link shows only briefly.
+    if (symptoms.contains(Symptom.LINK)) {
+      its.verdict = Symptom.LINK;
+    } else if (its.verdict == null || !symptoms.contains(its.verdict)) {
+      its.verdict = symptoms.iterator().next();
     }
   }
 
@@ -142,14 +152,16 @@ final class SlowNodes {
     }
   }
 
-  private static @Nullable Symptom symptom(Map<Symptom, Wait> own, Map<Symptom, Duration> limits) {
-    for (Map.Entry<Symptom, Duration> limit : limits.entrySet()) {
-      if (own.get(limit.getKey()) instanceof Wait wait
-          && wait.usual().compareTo(limit.getValue()) > 0) {
-        return limit.getKey();
-      }
-    }
-    return null;
+  private static Set<Symptom> symptoms(Map<Symptom, Wait> own, Map<Symptom, Duration> limits) {
+    Set<Symptom> symptoms = EnumSet.noneOf(Symptom.class);
+    limits.forEach(
+        (symptom, limit) -> {
+          if (own.get(symptom) instanceof Wait wait && wait.usual().compareTo(limit) > 0) {
+            // Both are the same want, which the node's trials of its cores then follow.
+            symptoms.add(symptom == Symptom.CORES ? Symptom.CPU : symptom);
+          }
+        });
+    return symptoms;
   }
 
   private static Map<Symptom, Duration> limits(Collection<Map<Symptom, Wait>> peers) {

@@ -20,7 +20,7 @@ public enum Symptom {
    * makes none slow. It only says whether one that is must give up its partitions.
    */
   STREAMS(Integer.MAX_VALUE, "its streams are behind"),
-  /** A second while a node that is slow already fails its trials of CPU, and otherwise none. */
+  /** A second while other programs crowd a node out, or it fails its trials of CPU. Else none. */
   CORES(500, "it gets only a part of its cores"),
   /** A second until a new process has warmed up. That makes none slow, but it is asked last. */
   COLD(Integer.MAX_VALUE, "it is warming up"),

@@ -292,6 +292,9 @@ class PlacerTest {
 
     assertThat(spread(cluster, cluster::led)).isZero();
     assertThat(cluster.isAtRest()).isTrue();
+    assertThat(cluster.placements().stream().mapToInt(shard -> shard.epochNumber() - 1).sum())
+        .as("hand-overs")
+        .isLessThanOrEqualTo(4);
   }
 
   @Test

@@ -116,18 +116,54 @@ class SlowNodesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aNodeThatIsSlowOnlyWithWorkIsTriedEverMoreRarelyUntilItRestarts(int seed) {
+  void aNodeThatIsSlowOnlyWithWorkIsSeldomTriedUntilItRestarts(int seed) {
     Cluster cluster = new Cluster(seed);
     Node weak = cluster.any();
     weak.wakesLate = () -> cluster.roster.isSlow(weak.name) ? cluster.calm() : 30;
     cluster.run(280 * SECOND);
-    assertThat(cluster.changes).filteredOn(Set::isEmpty).hasSize(4);
+    assertThat(cluster.changes).filteredOn(Set::isEmpty).hasSizeLessThan(20);
+    while (cluster.roster.isSlow(weak.name)) {
+      cluster.run(100);
+    }
+    cluster.run(2 * SECOND);
     assertThat(cluster.roster.isSlow(weak.name)).isTrue();
 
     weak.process++;
     weak.wakesLate = cluster::calm;
     cluster.run(SECOND / 2);
     assertThat(cluster.roster.slowNodes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void howeverOftenANodeHasPausedItIsSoonBack(int seed) {
+    Cluster cluster = new Cluster(seed);
+    Node node = cluster.any();
+    for (int pause = 0; pause < 8; pause++) {
+      node.pause(2 * SECOND);
+      cluster.run(2 * SECOND);
+      assertThat(cluster.roster.isSlow(node.name)).isTrue();
+      cluster.run(17 * SECOND);
+      assertThat(cluster.roster.slowNodes()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theVerdictNamesWhatAilsANodeNowAndAFailedLinkAboveAll(int seed) {
+    Cluster cluster = new Cluster(seed);
+    Node node = cluster.any();
+    node.pause(2 * SECOND);
+    cluster.run(2 * SECOND);
+    assertThat(cluster.roster.slowNodes()).isEqualTo(Map.of(node.name, Symptom.SILENCE));
+
+    node.wakesLate = () -> 50;
+    cluster.run(2 * SECOND);
+    assertThat(cluster.roster.slowNodes()).isEqualTo(Map.of(node.name, Symptom.CPU));
+
+    cluster.roster.blameLink(node.name);
+    cluster.run(200);
+    assertThat(cluster.roster.slowNodes()).isEqualTo(Map.of(node.name, Symptom.LINK));
   }
 
   /** Times are in milliseconds. */
