@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Any change of the catalog, such as an erasure, drops them all.
- *   <li>Of failures, only a refusal reaches those who waited. Any other may come of one caller's
- *       deadline.
+ *   <li>Of failures, only one that any caller would get reaches those who waited. Any other may
+ *       come of one caller's deadline.
  *   <li>No team waits for work that stands in another's line.
  *   <li>They say nothing of rights, which are checked when a caller is answered.
  * </ul>
@@ -93,11 +93,16 @@ final class SharedAnswers {
             .answer()
             .exceptionallyComposeAsync(
                 failure ->
-                    FurrowException.of(failure).code() == ErrorCode.REFUSED
+                    isEveryCallers(FurrowException.of(failure))
                         ? Futures.refusal(FurrowException.of(failure))
                         : find.get(),
                 later)
         : find.get();
+  }
+
+  private static boolean isEveryCallers(FurrowException failure) {
+    return failure.code() == ErrorCode.REFUSED
+        || (failure.code() == ErrorCode.UNAVAILABLE && !failure.anotherNodeMayDoBetter());
   }
 
   private static CompletableFuture<Answer> lead(

@@ -175,7 +175,7 @@ class AwkwardCallersTest {
               .toList();
       assertThat(answers.stream().map(answer -> answer.join().body()).distinct())
           .as("scores refused as too heavy")
-          .anyMatch(body -> body.contains("too many different values"));
+          .anyMatch(body -> body.contains("many different values"));
     }
     patiently().untilAsserted(() -> ask("/v1/models/both/score", keys));
   }
