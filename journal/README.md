@@ -705,3 +705,13 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1705](bugs/1705-clocks-and-positions-misorder.md) | A fast clock, a compressed log and a grown topic misordered changes |
 | [1706](bugs/1706-reload-counts-twice.md) | A table that was truncated and filled again counted twice |
 | [1890](bugs/1890-changed-key-of-changes-an-answer.md) | Changing a field's `key_of` changed an old answer |
+| [1830](bugs/1830-repeated-work-dies-silently.md) | One exception ended the supervisor of the Kafka readers for good |
+| [1831](bugs/1831-starved-compiler.md) | A node that restarted under load starved its compiler, and was ready while cold |
+| [1832](bugs/1832-door-refuses-what-could-wait.md) | Half a second of a crowded core had calls refused that could wait five |
+| [1833](bugs/1833-crowded-node-stays-ready.md) | A node whose core other programs took was not called slow |
+| [1834](bugs/1834-pause-blames-an-entity.md) | One pause got a dealer 409 for a minute |
+| [1835](bugs/1835-refusals-outlast-a-backlog.md) | Scores got 429 for seconds after a stream had caught up |
+| [1836](bugs/1836-healed-node-kept-out.md) | A sound node was kept out for minutes, and a verdict kept its first reason |
+| [1837](bugs/1837-unpaced-catch-up.md) | A node that returned was sent its log at full speed |
+| [1838](bugs/1838-stream-given-up.md) | A stream that was over 10 s behind no longer came first |
+| [1839](bugs/1839-hand-overs-and-empty-tests.md) | One hiccup cost seven hand-overs, and two tests could not fail |

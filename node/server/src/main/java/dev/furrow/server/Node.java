@@ -93,6 +93,7 @@ import dev.furrow.server.rehearsal.Rehearsals;
 import dev.furrow.server.scheduling.Accounts;
 import dev.furrow.server.scheduling.CrashGuard;
 import dev.furrow.server.scheduling.CrashNews;
+import dev.furrow.server.scheduling.Crowding;
 import dev.furrow.server.scheduling.Governor;
 import dev.furrow.server.scheduling.Job;
 import dev.furrow.server.scoresets.ScoreSetRoutes;
@@ -211,6 +212,8 @@ final class Node implements AutoCloseable {
     own(new DiskWatch(self.name(), dataFolder, timeline, shards, storage));
 
     Governor.OF_PROCESS.watch(() -> CatalogFreshness.delays(timeline, shards));
+    Crowding crowding = Crowding.ofProcess();
+    timeline.watch(Symptom.CORES, () -> crowding.reading(System.nanoTime()));
     workers = own(new Workers());
     own(() -> topicReaders.forEach(KafkaIngest::close));
     metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

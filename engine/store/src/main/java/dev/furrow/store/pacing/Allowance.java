@@ -14,7 +14,7 @@ public final class Allowance {
   /** A long step could not have been shorter, and must not be paid for with a standstill. */
   static final long LONGEST_DEBT_NANOS = Duration.ofMillis(500).toNanos();
 
-  private record Limit(double perSecond, long setAt) {}
+  private record Limit(double perSecond, long endsAt) {}
 
   private static final Limit NONE = new Limit(Double.POSITIVE_INFINITY, 0);
 
@@ -23,15 +23,19 @@ public final class Allowance {
   private volatile Limit limit = NONE;
 
   public void limitTo(double perSecond, long now) {
+    limitTo(perSecond, now, LIMIT_HOLDS_NANOS);
+  }
+
+  void limitTo(double perSecond, long now, long holdsNanos) {
     if (!isLimited(now)) {
       paidAt.set(now);
     }
-    limit = new Limit(perSecond, now);
+    limit = new Limit(perSecond, now + holdsNanos);
   }
 
   public boolean isLimited(long now) {
     Limit known = limit;
-    return Double.isFinite(known.perSecond()) && now - known.setAt() < LIMIT_HOLDS_NANOS;
+    return Double.isFinite(known.perSecond()) && now - known.endsAt() < 0;
   }
 
   /** Counts what was used between two times. Returns when its user may go on. */

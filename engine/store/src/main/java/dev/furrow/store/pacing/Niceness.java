@@ -57,18 +57,6 @@ public final class Niceness {
   }
 
   /**
-   * For the optimizing compiler, which nothing can pace, and which takes as much of a full core as
-   * a topic's reader does. A cold node with full cores then stays slow for longer, so it does
-   * nothing while the {@linkplain CompilersFirst compilers come first}.
-   */
-  public static void lowerCompilers() {
-    if (IS_PER_THREAD && !CompilersFirst.holds()) {
-      int yielding = ofProcess() + YIELDING;
-      lowerAll(name -> name.startsWith(OPTIMIZING_COMPILER) ? yielding : Integer.MIN_VALUE);
-    }
-  }
-
-  /**
    * Has a child process yield as a bulk thread does. One that such a thread starts already does.
    */
   public static void lowerChild(long processId) {

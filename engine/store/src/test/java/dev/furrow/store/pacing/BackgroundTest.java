@@ -125,8 +125,7 @@ class BackgroundTest {
 
   /** For longer than any test takes. */
   private static void limit(Allowance allowance, double perSecond) {
-    allowance.limitTo(perSecond, System.nanoTime());
-    allowance.limitTo(perSecond, System.nanoTime() + Duration.ofHours(1).toNanos());
+    allowance.limitTo(perSecond, System.nanoTime(), Duration.ofHours(1).toNanos());
   }
 
   private static boolean compute(long nanos) {

@@ -40,7 +40,6 @@ class CompilersFirstTest {
     public static void main(String[] arguments) throws Exception {
       AtomicBoolean isWarm = new AtomicBoolean();
       CompilersFirst.until(isWarm::get);
-      Niceness.lowerCompilers();
       printCompilersAndSelf();
       Thread bulk =
           Background.BULK.threads("bulk").newThread(() -> print(Path.of("/proc/thread-self")));

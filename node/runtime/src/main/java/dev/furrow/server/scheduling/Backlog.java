@@ -32,6 +32,8 @@ public final class Backlog {
   private long read;
   private long behindNanos;
   private double growth;
+  private boolean wouldGain;
+  private boolean isBehind;
 
   public Backlog(Governor governor, long now) {
     this(governor, () -> CoreTimes.ofThisThread().waited(), now);
@@ -57,16 +59,26 @@ public final class Backlog {
     long span = now - spanBeganAt;
     if (span >= (isNews ? SPAN_NANOS : SILENCE_NANOS)) {
       long waited = left == 0 ? UNKNOWN : waitedNanos.getAsLong();
-      boolean isStarved = waitedAtBegin != UNKNOWN && waited - waitedAtBegin > STARVED * span;
+      double queued = waitedAtBegin == UNKNOWN ? 0 : (double) (waited - waitedAtBegin) / span;
       waitedAtBegin = waited;
-      behindNanos = read == 0 || !isStarved ? 0 : (long) ((double) span * left / read);
+      behindNanos = read == 0 ? 0 : (long) ((double) span * left / read);
       growth = read == 0 ? 0 : (double) (left - leftAtBegin) / read;
+      wouldGain = queued > STARVED && (behindNanos < Governor.LOST_NANOS || couldCatchUp(queued));
       spanBeganAt = now;
       leftAtBegin = left;
       read = 0;
     }
-    if (behindNanos > 0) {
-      governor.noteStream(this, left == 0 ? 0 : behindNanos, growth, now);
+    boolean wasBehind = isBehind;
+    isBehind = left > 0 && behindNanos >= Governor.CAUGHT_UP_NANOS;
+    if (isBehind) {
+      governor.noteStream(this, behindNanos, growth, wouldGain, now);
+    } else if (wasBehind) {
+      governor.noteCaughtUp(this);
     }
+  }
+
+  /** Whether it would gain on its records if it did not queue for that part of its time. */
+  private boolean couldCatchUp(double queued) {
+    return (1 + growth + Governor.MOST_GAIN) * (1 - queued) < 1;
   }
 }

@@ -37,6 +37,7 @@ final class Door {
   final DoorWindow window;
   final Waits forDisk = new Waits();
   private final Waits forLoop = new Waits();
+  private final Inflow inflow = new Inflow();
   private final Governor governor;
   private final Overload overload;
 
@@ -44,6 +45,7 @@ final class Door {
   private long restedAt;
 
   private long reportedAt;
+  private int served;
   private boolean hasReserves;
 
   Door(Governor governor, long now) {
@@ -52,7 +54,8 @@ final class Door {
     overload =
         new Overload(
             () -> !hasReserves && governor.isShortOfCpu(),
-            () -> window.isNarrowed() || governor.loopShare() < 1);
+            () -> window.isNarrowed() || governor.loopShare() < 1,
+            () -> inflow.share() / governor.loopShare());
     queue = new FairQueue(MOST_ON_DISK_OF_A_TEAM, overload);
     restedAt = now;
     reportedAt = now;
@@ -65,6 +68,7 @@ final class Door {
     if (job != null && !job.ticket().wasShed()) {
       forLoop.note(now - job.since());
       job.ticket().noteTurnOnALoop();
+      served += job.kind() == FairQueue.Kind.NEW ? 1 : 0;
       // Resumed work goes first, so it waits only for stalls, which no window could cure.
       if (job.kind() == FairQueue.Kind.PART) {
         job.ticket().noteQueued(now - job.since());
@@ -83,6 +87,8 @@ final class Door {
     this.hasReserves = hasReserves;
     double busy =
         hasReserves ? 0 : (double) (ofLoop.ran() + ofLoop.waited()) / Math.max(1, now - reportedAt);
+    inflow.note(queue.takeArrivals(), served, ofLoop, now - reportedAt);
+    served = 0;
     overload.noteBusy(busy, now - reportedAt);
     governor.noteWaits(forLoop, forDisk, busy);
     reportedAt = now;

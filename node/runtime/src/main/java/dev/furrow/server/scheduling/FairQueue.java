@@ -62,6 +62,7 @@ final class FairQueue {
   private final Map<Account, Line> lines = new HashMap<>();
   private final List<Line> waiting = new ArrayList<>();
   private int fresh;
+  private int arrivals;
   private int underWay;
   private int shedInARow;
 
@@ -88,6 +89,7 @@ final class FairQueue {
       lines.values().forEach(line -> line.spentLately /= 2);
     }
     fresh++;
+    arrivals++;
     join(ticket).fresh.addLast(new Job(ticket, task, now, Kind.NEW));
   }
 
@@ -237,6 +239,13 @@ final class FairQueue {
   /** Of all teams. */
   int underWay() {
     return underWay;
+  }
+
+  /** How many new jobs have come since the last call. */
+  int takeArrivals() {
+    int taken = arrivals;
+    arrivals = 0;
+    return taken;
   }
 
   /** How many new jobs wait. */

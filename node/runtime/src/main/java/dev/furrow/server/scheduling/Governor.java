@@ -1,11 +1,12 @@
 package dev.furrow.server.scheduling;
 
 import dev.furrow.store.pacing.Background;
-import dev.furrow.store.pacing.Niceness;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.Supplier;
+import java.util.stream.DoubleStream;
 
 /**
  * Decides what gives way when a node is short of CPU. The streams come first, since without them
@@ -25,32 +26,32 @@ public final class Governor {
   /** However far behind a stream is, since requests that don't need it must go on. */
   static final double LEAST_SHARE = 0.1;
 
-  /** With less, the loops have little more to give, and the compiler must give way too. */
-  private static final double SCANT_SHARE = 0.4;
-
-  /** The JVM may have started more compiler threads by then. */
-  private static final long COMPILERS_NANOS = Duration.ofSeconds(10).toNanos();
-
   /** A write passes dozens of threads and a read one or two, so equal turns would stop writes. */
   private static final double STARVED_SHARE = 0.05;
 
   /** A stream that competes with requests is held about this far behind. */
   private static final double AIM_SECONDS = 0.3;
 
+  /** One that is less behind has caught up. */
+  static final long CAUGHT_UP_NANOS = (long) (1e9 * AIM_SECONDS / 2);
+
   /** The time in which it is to make up what it lags beyond that. */
   private static final double CATCH_UP_SECONDS = 2;
 
   /** However far behind it is, it need only go this much faster than its records come. */
-  private static final double MOST_GAIN = 0.15;
+  static final double MOST_GAIN = 0.15;
 
-  /** Its scores are refused by then, which is cheap, and other streams' need not suffer too. */
-  private static final double LOST_SECONDS = 10;
+  /** A step that is so far behind helps no score soon, so a brief cut would gain nothing. */
+  static final long LOST_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** The shortfall of a stream that needs nothing. */
   private static final double CONTENT = -AIM_SECONDS / CATCH_UP_SECONDS;
 
   /** How much of a shortfall one review takes from the loops. More would swing. */
   private static final double RESPONSE = 0.3;
+
+  /** For each review with nothing behind. A reader may only seem so, between two large fetches. */
+  private static final double RECOVERY = 1.6;
 
   /** Fewer requests in a review find a free core, or the kernel soon gives them one. */
   private static final int FEW_REQUESTS = 10;
@@ -86,17 +87,18 @@ public final class Governor {
   private volatile double loopShare = 1;
   private volatile boolean isShortOfCpu;
   private volatile boolean putsWritesFirst;
+  private volatile long starvedUntil = Long.MIN_VALUE;
 
   private final Lately reviewed = new Lately(REVIEW_NANOS);
   private final Lately remembered = new Lately(MEMORY_NANOS);
+
+  /** Only those that are behind. */
   private final Map<Backlog, Shortfall> streams = new HashMap<>();
+
   private final Lately writesStarved = new Lately(AFTERMATH_NANOS);
   private long ranNanos;
   private long waitedNanos;
   private long applyingNanos;
-
-  private final Runnable lowerCompilers;
-  private final Lately compilersLowered = new Lately(COMPILERS_NANOS);
 
   private final Leftovers ofCores;
   private final Leftovers ofDisk;
@@ -105,8 +107,7 @@ public final class Governor {
   private boolean aLoopIsFull;
   private long reviewedAt;
 
-  Governor(Leftovers ofCores, Leftovers ofDisk, Runnable lowerCompilers) {
-    this.lowerCompilers = lowerCompilers;
+  Governor(Leftovers ofCores, Leftovers ofDisk) {
     this.ofCores = ofCores;
     this.ofDisk = ofDisk;
   }
@@ -114,8 +115,7 @@ public final class Governor {
   private static Governor ofProcess(int cores) {
     return new Governor(
         Leftovers.ofCores(cores, Background.UPKEEP.cpu(), Background.BULK.cpu()),
-        Leftovers.ofDisk(cores, Background.UPKEEP.disk(), Background.BULK.disk()),
-        () -> Thread.startVirtualThread(Niceness::lowerCompilers));
+        Leftovers.ofDisk(cores, Background.UPKEEP.disk(), Background.BULK.disk()));
   }
 
   /** The supplier is asked on an event loop, and only while the node is short of CPU. */
@@ -147,10 +147,18 @@ public final class Governor {
    * Hears from a topic's reader how far behind it is.
    *
    * @param growth by how many records its backlog has grown for each that it read
+   * @param wouldGain whether more of a core would help it
    */
-  synchronized void noteStream(Backlog reader, long behindNanos, double growth, long now) {
+  synchronized void noteStream(
+      Backlog reader, long behindNanos, double growth, boolean wouldGain, long now) {
     forgetOldShortfalls(now);
-    streams.put(reader, new Shortfall(shortfall(behindNanos, growth), now));
+    Shortfall found = new Shortfall(wouldGain ? shortfall(behindNanos, growth) : CONTENT, now);
+    // The last cut may be why it has its core.
+    streams.merge(reader, found, (last, _) -> wouldGain || last.part() == CONTENT ? found : last);
+  }
+
+  synchronized void noteCaughtUp(Backlog reader) {
+    streams.remove(reader);
   }
 
   /** The part of its time for which each event loop may work. */
@@ -163,6 +171,11 @@ public final class Governor {
     return isShortOfCpu;
   }
 
+  /** Whether the loops spend most of their time queueing for a core. */
+  boolean areLoopsStarved(long now) {
+    return now < starvedUntil;
+  }
+
   /** Whether reads wait because the node is starved and the registry's news comes late. */
   boolean putsWritesFirst() {
     return putsWritesFirst;
@@ -173,23 +186,26 @@ public final class Governor {
     reviewed.happened(now);
     remembered.happened(now);
     isShortOfCpu = 8 * waitedNanos > ranNanos;
+    boolean isStarved = waitedNanos > 2 * ranNanos && 2 * waitedNanos > now - reviewedAt;
+    starvedUntil = isStarved ? now + MEMORY_NANOS : Long.MIN_VALUE;
     // Beside idle cores, loops still wait a quarter as long as they run, and then no write lacks
     // one.
-    Delays late = waitedNanos > ranNanos ? delays.get() : new Delays(0, 0);
+    boolean writesLackCores = waitedNanos > ranNanos;
+    Delays late = writesLackCores || share < 1 ? delays.get() : new Delays(0, 0);
     if (waitedNanos > 4 * ranNanos && late.newsNanos() > LATE_NANOS) {
       writesStarved.happened(now);
     }
     ranNanos = 0;
     waitedNanos = 0;
-    double shortfall = worstShortfall(late.applyingNanos(), now);
+    OptionalDouble shortfall = worstShortfall(late.applyingNanos(), writesLackCores, now);
     putsWritesFirst = writesStarved.holdsAt(now);
-    loopShare =
-        putsWritesFirst
-            ? STARVED_SHARE
-            : Math.clamp(share * Math.exp(-RESPONSE * shortfall), LEAST_SHARE, 1);
-    if (loopShare < SCANT_SHARE && !compilersLowered.holdsAt(now)) {
-      compilersLowered.happened(now);
-      lowerCompilers.run();
+    if (putsWritesFirst) {
+      loopShare = STARVED_SHARE;
+    } else if (shortfall.isEmpty()) {
+      loopShare = Math.clamp(share * RECOVERY, LEAST_SHARE, 1);
+    } else {
+      double needed = isShortOfCpu ? shortfall.getAsDouble() : CONTENT;
+      loopShare = Math.clamp(share * Math.exp(-RESPONSE * needed), LEAST_SHARE, 1);
     }
     paceBackground(now);
   }
@@ -208,14 +224,17 @@ public final class Governor {
     forDisk.clear();
   }
 
-  private double worstShortfall(long applying, long now) {
-    double worst = shortfall(applying, (double) (applying - applyingNanos) / REVIEW_NANOS);
+  /** Empty if nothing is behind. Copies that are far behind are replaced by other nodes'. */
+  private OptionalDouble worstShortfall(long applying, boolean lacksCores, long now) {
+    double growth = (double) (applying - applyingNanos) / REVIEW_NANOS;
     applyingNanos = applying;
     forgetOldShortfalls(now);
-    for (Shortfall stream : streams.values()) {
-      worst = Math.max(worst, stream.part());
-    }
-    return isShortOfCpu ? worst : CONTENT;
+    DoubleStream ofApplying =
+        applying < CAUGHT_UP_NANOS || applying > LOST_NANOS
+            ? DoubleStream.empty()
+            : DoubleStream.of(lacksCores ? shortfall(applying, growth) : CONTENT);
+    return DoubleStream.concat(ofApplying, streams.values().stream().mapToDouble(Shortfall::part))
+        .max();
   }
 
   private void forgetOldShortfalls(long now) {
@@ -224,9 +243,6 @@ public final class Governor {
 
   private static double shortfall(long behindNanos, double growth) {
     double behind = behindNanos / 1e9;
-    if (behind < AIM_SECONDS / 2 || behind > LOST_SECONDS) {
-      return CONTENT;
-    }
     double gain = Math.min((behind - AIM_SECONDS) / CATCH_UP_SECONDS, MOST_GAIN);
     return Math.clamp(growth + gain, -1, 1);
   }

@@ -2,12 +2,14 @@ package dev.furrow.server.scheduling;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 
 /**
  * Tells lasting overload from a burst or a pause, by all the new jobs of one {@link FairQueue}.
  *
  * <p>As in CoDel, only a queue that stands is cut short. One that shrinks is the rest of a burst,
- * and is given time. One that keeps growing on a node with nothing to spare is not.
+ * and is given time. So is one that grows because its thread is slower than usual, which may end at
+ * any moment. One that grows because more jobs come than the thread ever does is not.
  */
 final class Overload {
   enum State {
@@ -71,6 +73,7 @@ final class Overload {
 
   private final BooleanSupplier isShortOfCpu;
   private final BooleanSupplier isHeldBack;
+  private final DoubleSupplier inflow;
   private final Lately goesOn = new Lately(GOES_ON_NANOS);
   private final Lately wary = new Lately(WARY_NANOS);
   private long clearAt;
@@ -85,19 +88,26 @@ final class Overload {
   private int joinedInTrend;
   private int growingFor;
 
+  /** When the queue was last clear, or lost a quarter of the longest that it had been since. */
+  private long shrankAt;
+
+  private int longest;
+
   /**
    * Unless one of the two holds, a queue may grow only until more threads are put to work.
    *
    * @param isHeldBack whether new jobs wait for a stream, or for admitted ones that queue somewhere
+   * @param inflow see {@link Inflow#share}
    */
-  Overload(BooleanSupplier isShortOfCpu, BooleanSupplier isHeldBack) {
+  Overload(BooleanSupplier isShortOfCpu, BooleanSupplier isHeldBack, DoubleSupplier inflow) {
+    this.inflow = inflow;
     this.isShortOfCpu = isShortOfCpu;
     this.isHeldBack = isHeldBack;
   }
 
   /** For a pool, whose queue also grows while its threads wait for a disk. */
   static Overload onlyLasting() {
-    return new Overload(() -> false, () -> false);
+    return new Overload(() -> false, () -> false, () -> 0);
   }
 
   /** A new job joins so many others. */
@@ -110,6 +120,11 @@ final class Overload {
       boolean grew = length - lengthBefore > (wary.holdsAt(now) ? -leftOver : leftOver);
       growingFor = grew ? Math.min(growingFor + 1, TRENDS_OF_GROWTH) : Math.max(growingFor - 1, 0);
       beginTrend(length, now);
+      if (length < longest / 4 * 3) {
+        shrankAt = now;
+        longest = length;
+      }
+      longest = Math.max(longest, length);
     }
     joinedAt = now;
     joinedSinceClear++;
@@ -158,19 +173,21 @@ final class Overload {
         growingFor > 0
             && timeout <= USUAL_TIMEOUT_NANOS
             && (isShortOfCpu.getAsBoolean() || isHeldBack.getAsBoolean());
+    boolean canWait = waited < (timeout > 0 ? timeout : PATIENCE.toNanos()) / 4 * 3;
+    // A caller that has not said how long it waits may have a queue of its own, out of sight.
+    boolean isHopeless = grows && (timeout == 0 || !canWait || inflow.getAsDouble() > 1);
+    boolean hasLasted = (timeout > 0 ? joinedAt - shrankAt : stood) > patienceFor(timeout);
     // A burst that trickles through a client's few connections must not pass for overload.
     if ((isWary || joinedSinceClear > SMALL_BURST)
-        && (stood > patienceFor(timeout) || (grows && growingFor >= TRENDS_OF_GROWTH))) {
+        && (hasLasted || (isHopeless && growingFor >= TRENDS_OF_GROWTH))) {
       return State.OVERLOADED;
     }
-    if (grows
+    if (isHopeless
         && usuallyBusy > SATURATED
         && joinedSinceEasy > SMALL_BURST
         && length >= 2 * FEW_JOBS) {
       return State.OVERLOADED;
     }
-    boolean canWait =
-        waited < (timeout > 0 ? Math.min(timeout, PATIENCE.toNanos()) : PATIENCE.toNanos()) / 4 * 3;
     return grows && canWait ? State.GROWING : State.BEARABLE;
   }
 
@@ -188,7 +205,8 @@ final class Overload {
   }
 
   private void markClear(int length, long now) {
-    clearAt = now;
+    clearAt = shrankAt = now;
+    longest = length;
     joinedSinceClear = length;
     growingFor = 0;
     beginTrend(length, now);

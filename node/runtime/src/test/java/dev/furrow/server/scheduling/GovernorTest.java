@@ -12,6 +12,7 @@ import dev.furrow.server.scheduling.SimulatedCluster.Node;
 import dev.furrow.server.scheduling.SimulatedCluster.Tally;
 import dev.furrow.store.pacing.Allowance;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -154,6 +155,38 @@ class GovernorTest {
     assertThat(all.takeTally().refused).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 1_500})
+  void aSlowdownRefusesNoCallerThatHasSaidThatItCanWait(int millis) {
+    SimulatedCluster cluster = new SimulatedCluster(17);
+    Callers all = cluster.add("team", 60, USUAL);
+    all.timeout = ofSeconds(5);
+    cluster.run(ofSeconds(2));
+
+    for (int step = 0; step < millis / 10; step++) {
+      cluster.nodes.forEach(node -> node.crowdedUntil = cluster.now + 8 * MS);
+      cluster.run(ofMillis(10));
+    }
+    cluster.run(ofSeconds(4));
+
+    assertThat(all.takeTally().refused).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.5, 3})
+  void suchCallersAreStillRefusedPromptlyIfTheyAreTooMany(double times) {
+    SimulatedCluster cluster = new SimulatedCluster(18);
+    Callers all = cluster.add("team", 60, USUAL);
+    all.timeout = ofSeconds(5);
+    cluster.run(ofSeconds(2));
+
+    all.rate = times * CAPACITY;
+    cluster.run(ofMillis(700));
+    assertThat(all.takeTally().refused).isPositive();
+    cluster.run(ofSeconds(1));
+    assertThat(all.takeTally().p99Millis()).isLessThan(25);
+  }
+
   @Test
   void scoresThatWaitWithoutWorkingAreNotHeldBack() {
     SimulatedCluster cluster = new SimulatedCluster(5);
@@ -239,17 +272,58 @@ class GovernorTest {
   }
 
   @Test
-  void theCompilerGivesWayToAStreamButNotToScores() {
-    SimulatedCluster cluster = new SimulatedCluster(16);
-    cluster.add("team", 60, 1.5 * CAPACITY);
-    Node reader = cluster.nodes.getFirst();
-    reader.streamNeeds = 0.2;
-    cluster.run(ofSeconds(2));
-    assertThat(reader.compilersAreLowered).isFalse();
+  void theLoopsHaveTheirTimeBackHalfASecondAfterAStreamHasCaughtUp() {
+    Governor governor = new SimulatedCluster(0).nodes.getFirst().governor;
+    AtomicLong readerWaited = new AtomicLong();
+    Backlog reader = new Backlog(governor, readerWaited::get, 0);
+    long now = 0;
+    for (; now < 3_000 * MS; now += 100 * MS) {
+      readerWaited.addAndGet(50 * MS);
+      reader.note(10_000, 100_000 + 50 * now / MS, now);
+      governor.noteLoop(50 * MS, 50 * MS, now);
+    }
+    assertThat(governor.loopShare()).isEqualTo(Governor.LEAST_SHARE);
 
-    reader.streamNeeds = 0.9;
-    cluster.run(ofSeconds(2));
-    assertThat(reader.compilersAreLowered).isTrue();
+    for (int review = 0; review < 5; review++, now += 100 * MS) {
+      reader.note(1_000, 0, now);
+      governor.noteLoop(50 * MS, 50 * MS, now);
+    }
+
+    assertThat(governor.loopShare()).isOne();
+  }
+
+  /** With one thread's share of its core, it would fall further behind for good. */
+  @Test
+  void aStreamThatIsFarBehindStillComesFirstIfItCanCatchUp() {
+    SimulatedCluster cluster = new SimulatedCluster(20);
+    Callers all = cluster.add("team", 60, 0);
+    Node reader = cluster.nodes.getFirst();
+    reader.streamNeeds = 0.6;
+    reader.pausedUntil = 20_000 * MS;
+    cluster.run(ofSeconds(20));
+
+    all.rate = CAPACITY;
+    cluster.run(ofSeconds(10));
+
+    assertThat(reader.streamLagMillis()).isLessThan(19_500);
+  }
+
+  @Test
+  void aNodeIsCrowdedOnlyIfItsLoopsStarveWhileItUsesLittle() {
+    assertThat(crowdingAt(10, 90, 34)).isPositive();
+    assertThat(crowdingAt(10, 90, 100)).as("its own threads take the core").isZero();
+    assertThat(crowdingAt(30, 10, 34)).as("it has little to do").isZero();
+  }
+
+  private static Duration crowdingAt(int ranPercent, int waitedPercent, int usedPercent) {
+    Governor governor = new SimulatedCluster(0).nodes.getFirst().governor;
+    AtomicLong used = new AtomicLong();
+    Crowding crowding = new Crowding(governor, used::get, 0);
+    for (long now = 100 * MS; now <= 500 * MS; now += 100 * MS) {
+      used.addAndGet(usedPercent * MS);
+      governor.noteLoop(ranPercent * MS, waitedPercent * MS, now);
+    }
+    return crowding.reading(500 * MS);
   }
 
   /** In a JVM of its own, since real loops report to that governor. */
@@ -271,7 +345,7 @@ class GovernorTest {
     Governor governor = Governor.OF_PROCESS;
     Backlog reader = new Backlog(governor, 0);
     for (long now = 0; now < 2_000 * MS; now += 100 * MS) {
-      governor.noteStream(reader, 1_000 * MS, 0.5, now);
+      governor.noteStream(reader, 1_000 * MS, 0.5, true, now);
       governor.noteLoop(50 * MS, 50 * MS, now);
     }
     assertThat(governor.loopShare()).isEqualTo(Governor.LEAST_SHARE);
@@ -333,8 +407,7 @@ class GovernorTest {
     Governor governor =
         new Governor(
             Leftovers.ofCores(4, new Allowance(), bulk),
-            Leftovers.ofDisk(4, new Allowance(), new Allowance()),
-            () -> {});
+            Leftovers.ofDisk(4, new Allowance(), new Allowance()));
     Door door = new Door(governor, 0);
     Ticket ticket = Ticket.CLUSTER;
 

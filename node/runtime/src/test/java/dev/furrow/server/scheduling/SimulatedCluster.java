@@ -58,6 +58,9 @@ final class SimulatedCluster {
     /** How long each score waits for something that costs no CPU, as a durable one does. */
     long idleNanos;
 
+    /** How long they say that they wait. */
+    Duration timeout = Ticket.FOREVER;
+
     /** Since the last call. */
     Tally takeTally() {
       Tally taken = tally;
@@ -106,8 +109,7 @@ final class SimulatedCluster {
     final Governor governor =
         new Governor(
             Leftovers.ofCores(1, upkeep.allowance, bulk.allowance),
-            Leftovers.ofDisk(1, new Allowance(), new Allowance()),
-            () -> this.compilersAreLowered = true);
+            Leftovers.ofDisk(1, new Allowance(), new Allowance()));
     private final Door door = new Door(governor, now);
     private final Backlog backlog = new Backlog(governor, () -> this.readerWaited, now);
     private final List<Runnable> sockets = new ArrayList<>();
@@ -118,7 +120,6 @@ final class SimulatedCluster {
     /** The most work that one fetch brings. The reader hears of its backlog only then. */
     long fetchNanos = STEP;
 
-    boolean compilersAreLowered;
     long pausedUntil;
 
     /** Until then other threads have the core. */
@@ -228,7 +229,9 @@ final class SimulatedCluster {
   }
 
   private void send(Callers from, Account team) {
-    new Score(from, Ticket.forRead(team, System.nanoTime() + Ticket.FOREVER.toNanos())).arrive();
+    // A door compares this with the simulated time. No score checks it against the real one.
+    long deadline = now + from.timeout.toNanos();
+    new Score(from, Ticket.forRead(team, deadline)).arrive();
   }
 
   private Node anyNode() {

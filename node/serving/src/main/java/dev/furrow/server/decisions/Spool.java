@@ -1,5 +1,6 @@
 package dev.furrow.server.decisions;
 
+import dev.furrow.core.Repeated;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -116,9 +117,8 @@ final class Spool {
       throw new UncheckedIOException(e);
     }
     attempt(this::topUp);
-    maker.scheduleWithFixedDelay(() -> attempt(this::topUp), 1, 1, TimeUnit.SECONDS);
-    maker.scheduleWithFixedDelay(
-        () -> attempt(this::renew), RENEWAL.toSeconds(), RENEWAL.toSeconds(), TimeUnit.SECONDS);
+    var _ = Repeated.on(maker, "spool-top-up", Duration.ofSeconds(1), () -> attempt(this::topUp));
+    var _ = Repeated.on(maker, "spool-renewal", RENEWAL, () -> attempt(this::renew));
   }
 
   private List<SpoolFile> files() throws IOException {

@@ -57,7 +57,11 @@ public final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final int REHEARSALS = 20_000;
   private static final Duration LONGEST_ROUND = Duration.ofSeconds(3);
-  private static final Duration LONGEST = Duration.ofSeconds(15);
+
+  /** The compilers need some 15 s of a core, and get a quarter of the cores beside other work. */
+  private static final Duration LONGEST =
+      Duration.ofSeconds(60).dividedBy(Math.min(4, Runtime.getRuntime().availableProcessors()));
+
   private static final Duration LONGEST_SEARCH = Duration.ofSeconds(10);
   private static final int SUBJECTS = 1_000;
   private static final int ROWS_SCANNED = 20_000;
@@ -171,12 +175,14 @@ public final class WarmUp implements AutoCloseable {
     List<Model> served = served();
     modelsSeen = served.size();
     copiesSeen = freshCopies();
-    List<Subject> subjects = served.isEmpty() ? List.of() : subjects(timeline.catalog());
+    long deadline = System.nanoTime() + LONGEST_SEARCH.toNanos();
+    List<Subject> subjects = served.isEmpty() ? List.of() : subjects(timeline.catalog(), deadline);
     if (subjects.size() < leastSubjects) {
       return;
     }
     LOG.info("Warming up on {} entities", subjects.size());
-    if (subjects.size() >= SUBJECTS) {
+    // A search that ran out of time says that the node is busy, and not that it has few rows.
+    if (subjects.size() >= SUBJECTS || System.nanoTime() - deadline >= 0) {
       rehearseUntilCompiled(served, subjects);
     } else {
       rehearseOneRound(served, subjects);
@@ -271,9 +277,8 @@ public final class WarmUp implements AutoCloseable {
    * The entities of a sample of recent rows, so that busy ones weigh as they do in traffic. The
    * node is not ready meanwhile, so a slow disk gives a smaller sample.
    */
-  private List<Subject> subjects(Catalog catalog) {
+  private List<Subject> subjects(Catalog catalog, long deadline) {
     List<Subject> found = new ArrayList<>();
-    long deadline = System.nanoTime() + LONGEST_SEARCH.toNanos();
     BooleanSupplier goesOn = () -> found.size() < SUBJECTS && System.nanoTime() - deadline < 0;
     for (CopyStatus copy : shards.status()) {
       for (Table table : catalog.tables()) {
