@@ -51,6 +51,6 @@ class RepeatedTest {
   }
 
   private void repeat(Runnable step) {
-    Repeated.on(executor, "test", Duration.ofMillis(1), step);
+    var unused = Repeated.on(executor, "test", Duration.ofMillis(1), step);
   }
 }

@@ -1,9 +1,9 @@
 package dev.furrow.server.decisions;
 
-import dev.furrow.core.Repeated;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Repeated;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
