@@ -54,6 +54,19 @@ public record Erasure(
     return new Erasure(entityType, place, digest, at, datedAhead, takesStaged, bound, instant - at);
   }
 
+  /** Whether it, or its newest bound, counts only from after an instant. */
+  public boolean reachesPast(long instant) {
+    return since() > instant || (bound != null && bound.since > instant);
+  }
+
+  /** The same erasure, made by an instant at the latest. Its rows must be bounded again. */
+  public Erasure by(long instant) {
+    long made = Math.min(at, instant);
+    long reach = Math.max(datedAhead, through(Times.NEVER) - at);
+    long heeded = Math.min(since(), instant);
+    return new Erasure(entityType, place, digest, made, reach, takesStaged, null, heeded - made);
+  }
+
   /** The last event time that one of its rows may have had, by what was known at an instant. */
   public long through(long asOf) {
     Bound then = bound;

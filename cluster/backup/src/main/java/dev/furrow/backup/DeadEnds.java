@@ -42,6 +42,19 @@ record DeadEnds(List<Catalog> catalogs, boolean areWhole) {
     return new DeadEnds(catalogs, areWhole);
   }
 
+  /** Adds a history whose time had leapt, so that its last points are dated after the recovery. */
+  DeadEnds withOneAhead(Catalog recovered, Lineages all) {
+    List<TimeRange> lost = recovered.cluster().lost();
+    if (LostWithdrawals.mayBeOwed(recovered)
+        && all.newestOf(recovered.cluster().id()) instanceof Lineage.Newest last
+        && !last.catalog().cluster().lost().contains(lost.getLast())) {
+      return new DeadEnds(
+          Stream.concat(catalogs.stream(), Stream.of(last.catalog())).toList(),
+          areWhole && last.isWhole());
+    }
+    return this;
+  }
+
   /** An ancestor's are left out, since the restore that made the cluster has heeded them. */
   static List<Long> recoveriesOpenAfter(long time, Catalog catalog) {
     long begun = catalog.auditLog().restores().mapToLong(AuditEntry::time).findFirst().orElse(0);

@@ -5,6 +5,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Times;
+import dev.furrow.registry.CarriedTimes;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.LastingChanges;
 import java.util.List;
@@ -44,7 +45,8 @@ public final class LostWithdrawals {
   }
 
   private static List<Change> find(Catalog recovered, ObjectStore store, boolean mustBeWhole) {
-    DeadEnds ends = DeadEnds.of(List.of(recovered), SO_FAR, new Lineages(store));
+    Lineages all = new Lineages(store);
+    DeadEnds ends = DeadEnds.of(List.of(recovered), SO_FAR, all).withOneAhead(recovered, all);
     if (mustBeWhole && !ends.areWhole()) {
       throw FurrowException.refused(
           "the archive has lost a record from before the recovery, which may have had an erasure or a revocation. Repeat those from your own records, and then start the reason with `%s`"
@@ -53,6 +55,7 @@ public final class LostWithdrawals {
       return List.of();
     }
     long recoveredAt = recovered.cluster().lost().getLast().to();
-    return new LastingChanges(recovered, recoveredAt, recovered, ends.catalogs()).changes();
+    var lasting = new LastingChanges(recovered, recoveredAt, recovered, ends.catalogs());
+    return CarriedTimes.by(recoveredAt + 1, lasting.changes());
   }
 }

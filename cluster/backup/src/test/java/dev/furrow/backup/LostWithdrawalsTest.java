@@ -124,6 +124,29 @@ class LostWithdrawalsTest {
   }
 
   @Test
+  void anErasureFromAfterALeapOfTimeTakesNoRowFromAfterTheRecovery() throws IOException {
+    FaultyObjects objects = new FaultyObjects(new Random(1));
+    try (var leapt =
+        new RecordedCluster(
+            "original", 1, START, folder.resolve("leapt"), new Random(1), objects)) {
+      PointWriter writer = leapt.newWriter();
+      writePoints(leapt, writer);
+      leapt.pass(Times.DAY);
+      leapt.commit(
+          Command.Erase.of(leapt.catalog().cluster(), "borrower", EntityKey.of(1), "a letter", 0));
+      writePoints(leapt, writer);
+    }
+    cluster.close();
+    recoverFrom("before the leap", START + Times.HOUR, objects);
+
+    cluster.commit(new Command.ConfirmRestore("done", withdrawn()));
+
+    assertThat(cluster.catalog().allErasures())
+        .singleElement()
+        .matches(one -> one.at() <= cluster.time());
+  }
+
+  @Test
   void aRestoreThatHasTheErasureDoesNotTakeItsRepetitionForAnother() {
     Catalog recovered = cluster.catalog();
     Catalog confirmed = recovered.with(withdrawn());

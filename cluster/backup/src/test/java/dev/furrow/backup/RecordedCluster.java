@@ -137,7 +137,7 @@ final class RecordedCluster implements PointWriter.Cluster, AutoCloseable {
               point.answersIn(identity),
               point.nothingLost());
       while (!catalog().created()) {
-        commit(plan.next(catalog()));
+        commit(plan.next(catalog(), now));
       }
     }
     for (int shard = 0; shard < shards; shard++) {

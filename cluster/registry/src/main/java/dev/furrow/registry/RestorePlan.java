@@ -46,13 +46,19 @@ public final class RestorePlan {
     };
   }
 
-  public Command next(Catalog soFar) {
+  /** Takes the new registry's catalog, and the time of its newest entry. */
+  public Command next(Catalog soFar, long now) {
     int done = soFar.asChanges().size();
     if (done >= changes.size()) {
       return last;
     }
+    List<Change> past = CarriedTimes.by(Math.max(now, last.time() + 1), changes);
+    if (now <= last.time() && !past.equals(changes)) {
+      // Clocks that are surely wrong must shorten no erasure. This part adds nothing.
+      return new Command.RestorePart(done, ChangeFormat.encode(List.of()));
+    }
     for (int count = Math.min(PART_CHANGES, changes.size() - done); ; count /= 2) {
-      byte[] part = ChangeFormat.encode(changes.subList(done, done + count));
+      byte[] part = ChangeFormat.encode(past.subList(done, done + count));
       if (part.length <= PART_BYTES || count == 1) {
         return new Command.RestorePart(done, part);
       }

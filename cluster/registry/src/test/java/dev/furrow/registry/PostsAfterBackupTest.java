@@ -69,7 +69,7 @@ class PostsAfterBackupTest {
     var create = new Command.CreateCluster("new", 2, 1, nodes, "1".repeat(64));
     var plan = new RestorePlan(create, catalog, backupTime, List.of(0L, 0L), null, nothingLost);
     while (!restored.catalog().created()) {
-      run(plan.next(restored.catalog()));
+      run(plan.next(restored.catalog(), backupTime + 1));
     }
   }
 

@@ -9,18 +9,23 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ChangeFormat;
 import dev.furrow.catalog.Restores;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.access.AuditEntry;
+import dev.furrow.catalog.access.Readers;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.Token;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.TableHistory;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Json;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -325,15 +330,60 @@ class RestoreTest {
     assertThat(survivor.catalog().gaps()).as("the gaps of a table with a topic").isNotEmpty();
   }
 
+  /** The origin's catalog, with what was withdrawn at each of some later times. */
+  private Catalog withdrawnAt(long... times) {
+    List<Change> later = new ArrayList<>();
+    for (long time : times) {
+      later.add(new Change.AddErasure(Erasure.of(1, "borrower", EntityKey.of(7), time)));
+      later.add(new Change.PutReaders(new Readers(Map.of("events", List.of()), time)));
+      later.add(new Change.PutToken(origin.catalog().tokens().iterator().next().revoked(time)));
+      later.add(new Change.AddAudit(new AuditEntry(time, "a", "b", "test", "c", "", null)));
+    }
+    return origin.catalog().with(later);
+  }
+
+  @Test
+  void whatWasWithdrawnAfterALeapOfTimeCountsFromTheRestore() {
+    long backup = origin.now();
+    long now = backup + Times.HOUR;
+    Catalog carried = withdrawnAt(now - Times.MINUTE, now + Times.DAY, now + 2 * Times.DAY);
+
+    Catalog restored = restore(carried, backup).catalog();
+
+    assertThat(restored.allErasures())
+        .map(Erasure::at)
+        .containsExactly(now - Times.MINUTE, now, now + 1);
+    assertThat(restored.readers()).isEqualTo(new Readers(Map.of("events", List.of()), now));
+    assertThat(restored.tokens())
+        .filteredOn(one -> !one.active())
+        .map(Token::revokedAt)
+        .contains(now);
+    assertThat(restored.audit()).map(AuditEntry::time).isSorted();
+  }
+
+  @Test
+  void clocksThatAreBeforeTheBackupShortenNoErasure() {
+    long erasedAt = origin.now() + Times.MINUTE;
+    RestorePlan plan = plan(withdrawnAt(erasedAt), origin.now(), null);
+    Registry registry = new Registry();
+    long time = origin.now() - Times.DAY;
+    for (int step = 0; !registry.catalog().created(); step++) {
+      time += step == 3 ? 2 * Times.DAY : 1;
+      registry.apply(time, Actor.CLUSTER, null, plan.next(registry.catalog(), time));
+    }
+
+    assertThat(registry.catalog().allErasures()).map(Erasure::at).containsExactly(erasedAt);
+  }
+
   @Test
   void timeNeverGoesBackBehindTheBackup() {
     RestorePlan plan = plan(origin.catalog(), origin.now(), null);
     Registry registry = new Registry();
-    registry.apply(origin.now() - Times.DAY, Actor.CLUSTER, null, plan.next(registry.catalog()));
+    registry.apply(origin.now() - Times.DAY, Actor.CLUSTER, null, plan.next(registry.catalog(), 0));
 
     Outcome early =
         registry.apply(
-            origin.now() - Times.HOUR, Actor.CLUSTER, null, plan.next(registry.catalog()));
+            origin.now() - Times.HOUR, Actor.CLUSTER, null, plan.next(registry.catalog(), 0));
 
     assertThat(early.result()).asString().contains("clocks are before the backup");
     assertThat(registry.catalog().created()).isFalse();
@@ -360,7 +410,7 @@ class RestoreTest {
   private static Registry restore(RestorePlan plan, long time, Level level) {
     Registry registry = new Registry();
     while (!registry.catalog().created()) {
-      Command next = plan.next(registry.catalog());
+      Command next = plan.next(registry.catalog(), time);
       Command sent = Json.read(Json.bytes(next), Command.class);
       Proposal entry = new Proposal(time, Actor.CLUSTER, null, sent, level);
       registry.apply(entry).result(Result.Done.class);

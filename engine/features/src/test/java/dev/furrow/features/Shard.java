@@ -242,7 +242,7 @@ final class Shard implements AutoCloseable {
     RestorePlan plan = new RestorePlan(create, catalog, now(), List.of(position), null, "a test");
     registry = new Registry();
     while (!registry.catalog().created()) {
-      Command next = plan.next(registry.catalog());
+      Command next = plan.next(registry.catalog(), now());
       registry.apply(new Proposal(time, Actor.CLUSTER, null, next, level)).result(Result.class);
     }
     advanceTo(now());

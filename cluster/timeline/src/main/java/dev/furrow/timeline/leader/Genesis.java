@@ -26,11 +26,11 @@ final class Genesis {
   }
 
   /** What to propose to a registry whose cluster is not created yet. */
-  Command next(Catalog soFar) {
+  Command next(Catalog soFar, long now) {
     if (restoring == null) {
       restoring = planRestore();
     }
-    return restoring == null ? createCluster() : restoring.next(soFar);
+    return restoring == null ? createCluster() : restoring.next(soFar, now);
   }
 
   private @Nullable RestorePlan planRestore() {

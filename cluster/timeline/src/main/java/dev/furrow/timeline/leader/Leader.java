@@ -257,7 +257,7 @@ final class Leader {
                       placer.propose(catalog, state::position).stream(),
                       new Splitter(catalog, roster).propose(state.newest().time()).stream())
                   .toList()
-              : List.of(genesis.next(catalog));
+              : List.of(genesis.next(catalog, state.time()));
       commands.forEach(Leader::logPrimaries);
       placing =
           CompletableFuture.allOf(
