@@ -101,7 +101,7 @@ final class FeatureHealth {
       return view + " is not complete: " + open.describe();
     }
     Aggregate aggregate = feature.aggregate();
-    Coverage coverage = coverage(feature);
+    Coverage coverage = answerable(feature);
     if (aggregate == null) {
       return coverage.contains(feature.readAt(time))
           ? null
@@ -138,7 +138,7 @@ final class FeatureHealth {
         return lead + "this: " + gap.describe();
       }
     }
-    List<TimeRange> holes = coverage(feature).gaps(ahead(feature).covered());
+    List<TimeRange> holes = answerable(feature).gaps(ahead(feature).covered());
     return holes.isEmpty()
         ? null
         : "%sa gap in the history of %s, from %s (import that range)"
@@ -282,7 +282,7 @@ final class FeatureHealth {
   /** Without a ttl, no waiting gets past the time before a history begins, so that only warns. */
   private @Nullable String lackingHistory(Feature feature) {
     if (feature.aggregate() != null) {
-      return catalog.gapsBehind(List.of(feature.asPinned()), time, time).stream()
+      return Stream.concat(catalog.gapsBehind(List.of(feature.asPinned()), time, time).stream(), gapsAhead(feature).stream())
           .filter(gap -> gap.cause() == Gap.Cause.UNLOADED)
           .filter(gap -> gap.status() == GapStanding.Status.ACCEPTED)
           .map(gap -> feature.ref().view() + " is not complete: " + gap.describe())
@@ -333,6 +333,10 @@ final class FeatureHealth {
     }
     return "%s is not current: its stream lags by %s, and the model tolerates %s (let it catch up, or send heartbeats if it is only quiet)"
         .formatted(table.name(), Durations.formatMicros(lag), Durations.format(tolerated));
+  }
+
+  private Coverage answerable(Feature feature) {
+    return catalog.history(feature.view().tableId()).at(time).answerable(feature.state().lastField());
   }
 
   private Coverage coverage(Feature feature) {

@@ -192,7 +192,9 @@ final class GapRules {
     TimeRange span = new TimeRange(loaded.start(), loaded.end());
     Coverage known = loaded;
     for (Gap gap : history.gaps()) {
-      known = gap.cause() == Gap.Cause.UNLOADED ? known.plus(gap.latest().range()) : known;
+      if (gap.cause() == Gap.Cause.UNLOADED) {
+ known = gap.closed() ? known.plus(history.saidEmpty(gap)) : known.plus(gap.latest().range());
+}
     }
     long id = firstId;
     for (TimeRange hole : known.gaps(span).reversed().stream().limit(MAX_NEW_HOLES).toList()) {

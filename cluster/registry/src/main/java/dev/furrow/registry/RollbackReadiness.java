@@ -176,6 +176,7 @@ public record RollbackReadiness(
     missing.removeAll(missingFeeds(health, catalog.pinned(model.version(holder).spec().refs())));
     List<String> warnings =
         new ArrayList<>(health.degradations(model.version(target).spec().refs()));
+    pinned.stream().map(health::holeAhead).filter(Objects::nonNull).forEach(warnings::add);
     List<ViewId> resumes = new ArrayList<>();
     List<String> refusals = EntityTypeChange.refusals(catalog, model, alias, target, level);
     // With either obstacle, the rollback will be forced or not happen.

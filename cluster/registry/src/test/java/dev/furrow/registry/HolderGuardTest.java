@@ -128,7 +128,21 @@ class HolderGuardTest {
   }
 
   @Test
-  void soDoesAnOpenGapThereWhileAnAcceptedOneOnlyWarns() {
+  void aRollbackGoesThroughAndWarnsOfIt() {
+    define(STREAM);
+    cluster.promoteNew("v@v1:n ago 1mo");
+    cluster.promoteNew("v@v1:hourly");
+    int table = cluster.catalog().table("ledger").id();
+    TimeRange lost = new TimeRange(daysAgo(5), daysAgo(3));
+    cluster.internal(
+        new Command.OpenGap(table, "lost", Gap.Cause.REJECTS, lost, cluster.now(), "lost"));
+
+    assertThat(cluster.run(Harness.rollingBack(null, false)).toString())
+        .contains("v@v1:n ago 1mo will not be complete");
+  }
+
+  @Test
+  void anOpenGapThereStopsAPromotionWhileAnAcceptedOneOnlyWarns() {
     define(STREAM);
     int table = cluster.catalog().table("ledger").id();
     TimeRange lost = new TimeRange(daysAgo(5), daysAgo(3));

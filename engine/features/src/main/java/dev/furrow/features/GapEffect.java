@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import dev.furrow.core.Level;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Losses;
@@ -68,7 +69,7 @@ enum GapEffect {
         first = found == null ? reach : Math.max(reach, found.block().time(found.from()));
         long from = Math.max(first, extent.neededFrom(reach));
         inDoubt =
-            (inDoubt && found != null && lacksField(need, found, reach))
+            (inDoubt && found != null && (lacksField(need, found, reach) || cameLateWithout(need, found, reach, extent, sight)))
                 || !extent.coverage(TableHistory.NO_FIELD).covers(from, time);
       } else {
         TimeRange window = new TimeRange(reach, end + 1);
@@ -103,6 +104,24 @@ enum GapEffect {
         }
       }
       return false;
+    }
+
+    /**
+     * Whether a view's row is null, and from a backlog or a reject that is older than the field.
+     * Such a record need not name it.
+     */
+    private boolean cameLateWithout(Availability.Need need, Slice found, long first, Extent extent, Sight sight) {
+      Block block = found.block();
+      long dated = block.time(found.from());
+      long addedAt = catalog.table(need.tableId()).fieldsAddedAt().get(need.field());
+      if (!extent.follows(Level.V0_7)
+          || block.loadId() != LoadState.STREAMED
+          || dated < first
+          || dated >= addedAt
+          || !block.isNull(need.field(), found.from())) {
+        return false;
+      }
+      return reader.writtenAt(found, store, need.tableId(), entity, sight) < addedAt;
     }
 
     /** Whether a row from {@code first} on is null only because it came before the field did. */

@@ -1,5 +1,7 @@
 package dev.furrow.features;
 
+import java.util.function.ToLongFunction;
+import java.time.Duration;
 import static dev.furrow.core.Times.DAY;
 import static dev.furrow.core.Times.HOUR;
 import static dev.furrow.core.Times.MINUTE;
@@ -75,7 +77,8 @@ final class CrossedSource implements AutoCloseable {
 
   private static final long NEIGHBOUR = keys(false).findFirst().orElseThrow();
   private static final long FIRST_BORROWER = 1_000;
-  private static final long FOUNDED = Shard.START - 96 * DAY;
+  private static final long ORIGIN = Times.parse("2026-01-01T00:00:00Z");
+ static final long FOUNDED = Shard.START - 96 * DAY;
   private static final int VIEWS = 4;
 
   private record Sale(
@@ -143,6 +146,9 @@ final class CrossedSource implements AutoCloseable {
       comingViews.add(
           forms.subList(view * forms.size() / VIEWS, (view + 1) * forms.size() / VIEWS));
     }
+    if (!isBatch) {
+ importHistory();
+ }
     fedTo = FOUNDED;
     for (int step = 0; step < 6; step++) {
       pass(15 * DAY, 300);
@@ -152,6 +158,27 @@ final class CrossedSource implements AutoCloseable {
     }
     revertible.clear();
     addView();
+  }
+
+  /** Nothing later touches these rows, so SQL has them as if they had come on time. */
+  private void importHistory() {
+    TimeRange range = new TimeRange(ORIGIN, FOUNDED);
+    List<Sale> sales = fresh(400, FOUNDED - 100 * DAY, FOUNDED);
+    sales.removeIf(sale -> sale.shop == SHOPS[2]);
+    shard.load("sales", LoadState.Kind.IMPORT, range, Duration.ofHours(2), json(sales));
+    record(sales, sale -> sale.time + 2 * HOUR, /* areOfBatch= */ false);
+    shard.load("shops@v1", LoadState.Kind.IMPORT, range, Duration.ZERO, partners(ORIGIN));
+    recordPartners(ORIGIN, ORIGIN);
+  }
+
+  private static String partners(long time) {
+    String row = "{\"shop\":%d,\"partner\":%d,\"at\":\"%3$s\",\"seen\":\"%3$s\"}\n";
+    return row.formatted(SHOPS[0], SHOPS[1], Times.format(time)) + row.formatted(SHOPS[1], SHOPS[0], Times.format(time));
+  }
+
+  private void recordPartners(long time, long acceptedAt) {
+    sql.insert("shops", SHOPS[0], time, acceptedAt, SHOPS[1]);
+    sql.insert("shops", SHOPS[1], time, acceptedAt, SHOPS[0]);
   }
 
   long horizon() {
@@ -172,18 +199,14 @@ final class CrossedSource implements AutoCloseable {
       List<Sale> sales = fresh(rows, fedTo, to);
       if (isBatch) {
         load(
-            new TimeRange(fedTo == FOUNDED ? Times.parse("2026-01-01T00:00:00Z") : fedTo, to),
+            new TimeRange(fedTo == FOUNDED ? ORIGIN : fedTo, to),
             sales);
       } else {
         stream(sales);
       }
       fedTo = to;
     }
-    for (int i = 0; i < 2; i++) {
-      String row = "{\"shop\":%d,\"partner\":%d,\"at\":\"%3$s\",\"seen\":\"%3$s\"}";
-      long at = shard.stream("shops@v1", row.formatted(SHOPS[i], SHOPS[1 - i], Times.format(now)));
-      sql.insert("shops", SHOPS[i], now, at, SHOPS[1 - i]);
-    }
+    recordPartners(now, shard.stream("shops@v1", partners(now)));
   }
 
   void let(Happening happening) {
@@ -391,7 +414,8 @@ final class CrossedSource implements AutoCloseable {
   }
 
   private void stream(List<Sale> sales) {
-    record(sales, shard.stream("sales", json(sales)), /* areOfBatch= */ false);
+    long acceptedAt = shard.stream("sales", json(sales));
+record(sales, _ -> acceptedAt, /* areOfBatch= */ false);
   }
 
   private void load(TimeRange range, List<Sale> sales) {
@@ -406,11 +430,11 @@ final class CrossedSource implements AutoCloseable {
     boolean owns = kind == LoadState.Kind.LOAD;
     sql.insert(
         "loads", published, Times.NEVER, owns ? range.from() : null, owns ? range.to() : null);
-    record(sales, published, /* areOfBatch= */ true);
+    record(sales, _ -> published, /* areOfBatch= */ true);
     revertible.add(published);
   }
 
-  private void record(List<Sale> sales, long acceptedAt, boolean areOfBatch) {
+  private void record(List<Sale> sales, ToLongFunction<Sale> acceptedAt, boolean areOfBatch) {
     sql.insertAll(
         "versions",
         sales.stream()
@@ -424,8 +448,7 @@ final class CrossedSource implements AutoCloseable {
                       s.amount,
                       s.days,
                       s.loan,
-                      s.borrower,
-                      acceptedAt,
+                      s.borrower, acceptedAt.applyAsLong(s),
                       areOfBatch
                     })
             .toList());

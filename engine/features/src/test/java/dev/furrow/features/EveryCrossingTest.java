@@ -137,11 +137,15 @@ class EveryCrossingTest {
     return all;
   }
 
-  /** A replay and a training row, or else a score set's row of an earlier event time. */
+  /** A replay and a training row, a label from the imported history, or an earlier event time. */
   private void checkThePast(long instant) {
     long shop = SHOPS[random.nextInt(2)];
-    if (random.nextInt(3) > 0) {
+    int draw = random.nextInt(5);
+    if (draw > 1) {
       check(new Question(shop, instant, instant));
+    } else if (draw == 1 && !source.isBatch && source.horizon() == Times.BEGINNING) {
+      long label = source.unambiguous(CrossedSource.FOUNDED - random.nextLong(48, 2_000) * CrossedSource.MARK);
+      checkTraining(new Question(shop, label, label), source.sql.truths(shop, label, label));
     } else {
       long time =
           (instant - random.nextLong(6 * HOUR, 3 * DAY)) / CrossedSource.MARK * CrossedSource.MARK;
@@ -155,14 +159,18 @@ class EveryCrossingTest {
     Stream.of(Way.SCORE, Way.READ, Way.LIVE_FOLD, Way.SECOND_ENTITY)
         .forEach(way -> checkInPlans(way, question, served));
     if (question.time == question.asOf) {
-      Map<CrossedFeature, Answer> trained = checkAlone(Way.TRAINING, question, truths);
-      checkInPlans(Way.TRAINING, question, trained);
-      checkInPlans(Way.SWEPT_TRAINING, question, trained);
+      checkTraining(question, truths);
     }
     Double age = source.sql.ageAMonthAgo(question.shop, question.time, question.asOf);
     assertThat(ask(Way.SCORE, List.of("ages@v1:seconds ago 1mo"), question))
         .as("the age a month before %s", question)
         .containsExactly(new Answer(Status.PRESENT, age, false));
+  }
+
+  private void checkTraining(Question question, List<Truth> truths) {
+    Map<CrossedFeature, Answer> trained = checkAlone(Way.TRAINING, question, truths);
+    checkInPlans(Way.TRAINING, question, trained);
+    checkInPlans(Way.SWEPT_TRAINING, question, trained);
   }
 
   /** Returns the answers of the features whose windows are retained. */
@@ -211,7 +219,7 @@ class EveryCrossingTest {
     return Math.abs(value.doubleValue() - truth) <= share * Math.max(1, Math.abs(truth));
   }
 
-  /** Each view's features together, all of them, and a few. */
+  /** All features that are not gone, and a few of them. */
   private void checkInPlans(Way way, Question question, Map<CrossedFeature, Answer> alone) {
     List<CrossedFeature> all =
         source.features.stream()

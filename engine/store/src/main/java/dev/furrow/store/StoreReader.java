@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.core.Times;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.RejectMark;
@@ -188,6 +189,12 @@ public interface StoreReader {
    */
   boolean mayHideReturn(
       Slice found, long before, ShardStore store, int tableId, EntityKey entity, Sight sight);
+
+  /**
+   * The earliest that the record can have been written which brought what {@link #latest} has just
+   * found, or {@link Times#NEVER} if the row has no note of one. The slice stays valid.
+   */
+  long writtenAt(Slice found, ShardStore store, int tableId, EntityKey entity, Sight sight);
 
   /**
    * Whether the key of what {@link #latest} has just found may have had a later record with an

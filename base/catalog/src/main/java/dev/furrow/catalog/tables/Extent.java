@@ -39,9 +39,7 @@ public final class Extent {
   private final boolean hasSimulated;
   private final boolean upgraded;
 
-  /** Before release 0.7.0, whole months also needed the month that they leave out. */
-  private final boolean monthsNeedNoMore;
-
+  private final Level rules;
   private final boolean existed;
   private final boolean isMirror;
   private final Coverage loaded;
@@ -52,12 +50,17 @@ public final class Extent {
   private final @Nullable LoadedSoFar soFar;
 
   private final Coverage[] byField;
+
+  /** The same, with the accepted holes between loads. */
+  private final Coverage[] answerable;
+
   private final long start;
   private final Cadence cadence;
   private final int fieldsOfEveryRow;
 
   /**
    * @param table as it was fed then
+   * @param saidEmpty the holes between loads whose gaps their team has closed
    * @param rules the level of the instant, or of the training snapshot
    * @param isMirror whether the table was one at the instant
    * @param existed whether the table did; a stream had no rows before that
@@ -69,6 +72,7 @@ public final class Extent {
       Batches batches,
       Losses losses,
       Coverage unfed,
+      Coverage saidEmpty,
       Level rules,
       boolean isMirror,
       boolean existed,
@@ -80,7 +84,7 @@ public final class Extent {
     hasSimulated = !batches.simulated().isEmpty();
     this.losses = losses;
     upgraded = rules.isAtLeast(Level.V0_3);
-    monthsNeedNoMore = rules.isAtLeast(Level.V0_7);
+    this.rules = rules;
     this.existed = existed;
     this.isMirror = isMirror;
     loaded = batches.ranges();
@@ -110,6 +114,30 @@ public final class Extent {
                   lastsUntil,
                   field);
     }
+    answerable = byField.clone();
+    if (stream == null && follows(Level.V0_7) && !loaded.gaps().isEmpty()) {
+      Coverage accepted = recordedHoles().minus(losses.refused());
+      for (int field = 0; field < byField.length; field++) {
+        answerable[field] = withHoles(byField[field], saidEmpty.plus(accepted));
+        byField[field] = table.isBatchSource() ? answerable[field] : withHoles(byField[field], saidEmpty);
+      }
+    }
+  }
+
+  /** A hole has a field if the load before it does. */
+  private Coverage withHoles(Coverage covered, Coverage excused) {
+    Coverage all = covered;
+    for (TimeRange hole : loaded.gaps()) {
+      if (covered.contains(hole.from() - 1)) {
+        all = all.plus(Coverage.NONE.plus(hole).minus(excused.lacking(hole)));
+      }
+    }
+    return all;
+  }
+
+  /** Whether a release's rules hold for it. */
+  public boolean follows(Level level) {
+    return rules.isAtLeast(level);
   }
 
   /**
@@ -119,6 +147,11 @@ public final class Extent {
    */
   public Coverage coverage(int field) {
     return byField[field + 1];
+  }
+
+  /** The times of which there is a value to give, if only a marked one across a hole between loads. */
+  public Coverage answerable(int field) {
+    return answerable[field + 1];
   }
 
   /**
@@ -144,8 +177,8 @@ public final class Extent {
   public Needed needs(Needed.Reach reach, long time, long asOf) {
     long loadedTo = loadedTo(time, asOf);
     long due = lastDue(time, loadedTo);
-    boolean leavesMonthOut =
-        monthsNeedNoMore && reach.window() instanceof Window window && window.isOfWholeMonths();
+    // Earlier releases also asked whole months for the month that they leave out.
+ boolean leavesMonthOut = follows(Level.V0_7) && reach.window() instanceof Window window && window.isOfWholeMonths();
     return Needed.of(reach, time, loadedTo)
         .through(leavesMonthOut ? Needed.of(reach, time, due + 1).end() : due);
   }

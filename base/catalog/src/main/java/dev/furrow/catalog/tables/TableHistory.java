@@ -332,6 +332,7 @@ public final class TableHistory {
         batches,
         losses,
         unfed(loaded, asOf, knownAt),
+        saidEmptyBy(asOf),
         levels.at(knownAt),
         table.isMirrorAt(asOf),
         true,
@@ -361,10 +362,23 @@ public final class TableHistory {
         batches,
         losses,
         unfed,
+        saidEmptyBy(asOf),
         levels.at(snapshot),
         table.isMirrorAt(asOf),
         existed,
         lastsUntil);
+  }
+
+  /** The part of a closed hole that no load owned then. Its team's word says nothing of the rest. */
+  public Coverage saidEmpty(Gap hole) {
+    return Batches.rangesOf(publishedAnd(load -> load.visibleAt(hole.closedAt()))).lacking(hole.latest().range());
+  }
+
+  private Coverage saidEmptyBy(long asOf) {
+    return gaps.stream()
+        .filter(gap -> gap.cause() == Gap.Cause.UNLOADED && gap.closedAt() <= asOf)
+        .map(this::saidEmpty)
+        .reduce(Coverage.NONE, Coverage::plus);
   }
 
   /** See {@link Extent#isUnfed}. A load that was reverted still shows how the source is fed. */

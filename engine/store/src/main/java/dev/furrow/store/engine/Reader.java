@@ -1,5 +1,6 @@
 package dev.furrow.store.engine;
 
+import dev.furrow.store.read.RecordTimes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.KeyField;
 import dev.furrow.core.TimeRange;
@@ -71,6 +72,7 @@ public final class Reader implements StoreReader {
   private ValueFinder latest;
   private OldDeletions oldDeletions;
   private OldMoves oldMoves;
+  private RecordTimes recordTimes;
   private MovedRows moved;
   private OutdatedRows outdated;
   private OldDoubles oldDoubles;
@@ -127,6 +129,7 @@ public final class Reader implements StoreReader {
     changes = new ChangeFinder(residentOnly, events);
     latest = new ValueFinder(residentOnly);
     oldMoves = new OldMoves(residentOnly);
+    recordTimes = new RecordTimes(residentOnly);
     oldDeletions = new OldDeletions(residentOnly);
     moved = new MovedRows(residentOnly);
     outdated = new OutdatedRows(residentOnly);
@@ -170,7 +173,7 @@ public final class Reader implements StoreReader {
       hasJudged = false;
       judgesHold =
           oldDeletions.release()
-              + oldMoves.release()
+              + oldMoves.release() + recordTimes.release()
               + moved.release()
               + outdated.release()
               + oldDoubles.release()
@@ -526,6 +529,11 @@ public final class Reader implements StoreReader {
                 eventTime,
                 sight,
                 onLongWork);
+  }
+
+  @Override
+  public long writtenAt(Slice found, ShardStore store, int tableId, EntityKey entity, Sight sight) {
+    return judging(recordTimes).writtenAt(found, ((FolderStore) store).tableAt(tableId, sight), entity);
   }
 
   @Override
