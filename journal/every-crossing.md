@@ -21,7 +21,7 @@ Six finds came from code that took the time that is read for a window's end.
 |---|---|
 | Forms | All 17 aggregates, nine windows, and all events, `newest` or `latest_per`, wherever that can be defined. Two seeds share them all. |
 | With | A filter, three kinds of `ago`, `via`, three zones over a change of the clocks, a stream or a batch source |
-| Ways | Alone and in plans; from summaries, checkpoints, live folds, sweeps and the archive; as a second entity; live, replayed, trained, and at an earlier event time |
+| Ways | Alone and in plans; from summaries, checkpoints, live folds, sweeps and the archive; as a second entity; live, replayed, trained, simulated from an import, and at an earlier event time |
 | Happenings | Later views, late rows, corrections, patches, loads, reverts, rejects, open and accepted gaps, a purged key, the retraction of a whole entity, a retention, a split and a restart |
 
 The switches over aggregates and kinds of window have no default, so a new one does not compile. A new option of an aggregate fails a test of its own.
@@ -41,7 +41,7 @@ Each fix was taken out in turn, with the six seeds that CI runs:
 ## What it lacks
 
 - It runs in one process. It gathers parts itself, and has no node, lag, gate, score set's file or second copy. An earlier event time stands for a score set, and a training row for a gate's.
-- It has no imports, added fields, change feeds, erasure of the subject or upgrade. Its values are whole numbers, and it has one derived feature.
+- It has no import that overlaps other rows, and no added fields, change feeds, erasure of the subject or upgrade. Its values are whole numbers, and it has one derived feature.
 - A batch source's runs never reach its archive, and no purge meets archived files.
 - It reads at no local time from 1:00 to 5:00, where the clocks' changes leave a day earlier open.
 - A purged key's marks are checked between two bounds, since a version that nobody sees may mark a value.

@@ -282,7 +282,9 @@ final class FeatureHealth {
   /** Without a ttl, no waiting gets past the time before a history begins, so that only warns. */
   private @Nullable String lackingHistory(Feature feature) {
     if (feature.aggregate() != null) {
-      return Stream.concat(catalog.gapsBehind(List.of(feature.asPinned()), time, time).stream(), gapsAhead(feature).stream())
+      return Stream.concat(
+              catalog.gapsBehind(List.of(feature.asPinned()), time, time).stream(),
+              gapsAhead(feature).stream())
           .filter(gap -> gap.cause() == Gap.Cause.UNLOADED)
           .filter(gap -> gap.status() == GapStanding.Status.ACCEPTED)
           .map(gap -> feature.ref().view() + " is not complete: " + gap.describe())
@@ -336,7 +338,10 @@ final class FeatureHealth {
   }
 
   private Coverage answerable(Feature feature) {
-    return catalog.history(feature.view().tableId()).at(time).answerable(feature.state().lastField());
+    return catalog
+        .history(feature.view().tableId())
+        .at(time)
+        .answerable(feature.state().lastField());
   }
 
   private Coverage coverage(Feature feature) {

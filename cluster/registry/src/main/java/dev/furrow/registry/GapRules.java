@@ -193,8 +193,9 @@ final class GapRules {
     Coverage known = loaded;
     for (Gap gap : history.gaps()) {
       if (gap.cause() == Gap.Cause.UNLOADED) {
- known = gap.closed() ? known.plus(history.saidEmpty(gap)) : known.plus(gap.latest().range());
-}
+        known =
+            gap.closed() ? known.plus(history.saidEmpty(gap)) : known.plus(gap.latest().range());
+      }
     }
     long id = firstId;
     for (TimeRange hole : known.gaps(span).reversed().stream().limit(MAX_NEW_HOLES).toList()) {

@@ -40,7 +40,9 @@ final class Availability {
 
     /** Whether a table that holds this much has a value to give, whole or not. */
     boolean isCovered(Extent extent, Needed times) {
-      return extent.answerable(field).covers(window == null ? times.end() : times.first(), times.last());
+      return extent
+          .answerable(field)
+          .covers(window == null ? times.end() : times.first(), times.last());
     }
 
     /** Whether every entity's value is whole, whatever rows it has. */

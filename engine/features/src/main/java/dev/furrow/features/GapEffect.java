@@ -1,6 +1,5 @@
 package dev.furrow.features;
 
-import dev.furrow.core.Level;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Extent;
 import dev.furrow.catalog.tables.Losses;
@@ -8,6 +7,7 @@ import dev.furrow.catalog.tables.Needed;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.catalog.views.View;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.store.Block;
@@ -69,7 +69,10 @@ enum GapEffect {
         first = found == null ? reach : Math.max(reach, found.block().time(found.from()));
         long from = Math.max(first, extent.neededFrom(reach));
         inDoubt =
-            (inDoubt && found != null && (lacksField(need, found, reach) || cameLateWithout(need, found, reach, extent, sight)))
+            (inDoubt
+                    && found != null
+                    && (lacksField(need, found, reach)
+                        || cameLateWithout(need, found, reach, extent, sight)))
                 || !extent.coverage(TableHistory.NO_FIELD).covers(from, time);
       } else {
         TimeRange window = new TimeRange(reach, end + 1);
@@ -110,7 +113,8 @@ enum GapEffect {
      * Whether a view's row is null, and from a backlog or a reject that is older than the field.
      * Such a record need not name it.
      */
-    private boolean cameLateWithout(Availability.Need need, Slice found, long first, Extent extent, Sight sight) {
+    private boolean cameLateWithout(
+        Availability.Need need, Slice found, long first, Extent extent, Sight sight) {
       Block block = found.block();
       long dated = block.time(found.from());
       long addedAt = catalog.table(need.tableId()).fieldsAddedAt().get(need.field());

@@ -1,7 +1,5 @@
 package dev.furrow.features;
 
-import java.util.function.ToLongFunction;
-import java.time.Duration;
 import static dev.furrow.core.Times.DAY;
 import static dev.furrow.core.Times.HOUR;
 import static dev.furrow.core.Times.MINUTE;
@@ -29,6 +27,7 @@ import dev.furrow.store.LocalNeed;
 import dev.furrow.store.bytes.ArchiveCache;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
@@ -41,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /** Shops' sales, to which each thing happens twice: in a {@link Shard}, and in SQL. */
@@ -78,7 +78,7 @@ final class CrossedSource implements AutoCloseable {
   private static final long NEIGHBOUR = keys(false).findFirst().orElseThrow();
   private static final long FIRST_BORROWER = 1_000;
   private static final long ORIGIN = Times.parse("2026-01-01T00:00:00Z");
- static final long FOUNDED = Shard.START - 96 * DAY;
+  static final long FOUNDED = Shard.START - 96 * DAY;
   private static final int VIEWS = 4;
 
   private record Sale(
@@ -147,8 +147,8 @@ final class CrossedSource implements AutoCloseable {
           forms.subList(view * forms.size() / VIEWS, (view + 1) * forms.size() / VIEWS));
     }
     if (!isBatch) {
- importHistory();
- }
+      importHistory();
+    }
     fedTo = FOUNDED;
     for (int step = 0; step < 6; step++) {
       pass(15 * DAY, 300);
@@ -173,7 +173,8 @@ final class CrossedSource implements AutoCloseable {
 
   private static String partners(long time) {
     String row = "{\"shop\":%d,\"partner\":%d,\"at\":\"%3$s\",\"seen\":\"%3$s\"}\n";
-    return row.formatted(SHOPS[0], SHOPS[1], Times.format(time)) + row.formatted(SHOPS[1], SHOPS[0], Times.format(time));
+    return row.formatted(SHOPS[0], SHOPS[1], Times.format(time))
+        + row.formatted(SHOPS[1], SHOPS[0], Times.format(time));
   }
 
   private void recordPartners(long time, long acceptedAt) {
@@ -198,9 +199,7 @@ final class CrossedSource implements AutoCloseable {
     if (to > fedTo) {
       List<Sale> sales = fresh(rows, fedTo, to);
       if (isBatch) {
-        load(
-            new TimeRange(fedTo == FOUNDED ? ORIGIN : fedTo, to),
-            sales);
+        load(new TimeRange(fedTo == FOUNDED ? ORIGIN : fedTo, to), sales);
       } else {
         stream(sales);
       }
@@ -415,7 +414,7 @@ final class CrossedSource implements AutoCloseable {
 
   private void stream(List<Sale> sales) {
     long acceptedAt = shard.stream("sales", json(sales));
-record(sales, _ -> acceptedAt, /* areOfBatch= */ false);
+    record(sales, _ -> acceptedAt, /* areOfBatch= */ false);
   }
 
   private void load(TimeRange range, List<Sale> sales) {
@@ -448,7 +447,8 @@ record(sales, _ -> acceptedAt, /* areOfBatch= */ false);
                       s.amount,
                       s.days,
                       s.loan,
-                      s.borrower, acceptedAt.applyAsLong(s),
+                      s.borrower,
+                      acceptedAt.applyAsLong(s),
                       areOfBatch
                     })
             .toList());

@@ -144,7 +144,9 @@ class EveryCrossingTest {
     if (draw > 1) {
       check(new Question(shop, instant, instant));
     } else if (draw == 1 && !source.isBatch && source.horizon() == Times.BEGINNING) {
-      long label = source.unambiguous(CrossedSource.FOUNDED - random.nextLong(48, 2_000) * CrossedSource.MARK);
+      long label =
+          source.unambiguous(
+              CrossedSource.FOUNDED - random.nextLong(48, 2_000) * CrossedSource.MARK);
       checkTraining(new Question(shop, label, label), source.sql.truths(shop, label, label));
     } else {
       long time =

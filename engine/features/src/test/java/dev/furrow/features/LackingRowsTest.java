@@ -145,7 +145,9 @@ class LackingRowsTest {
   /** Its one row is of its last day, and has the number of its first. */
   private long load(String target, int fromDaysAgo, int toDaysAgo) {
     TimeRange range = new TimeRange(START - fromDaysAgo * DAY, START - toDaysAgo * DAY);
-    String row = "{\"id\":1,\"owed\":%d,\"at\":\"%s\"}".formatted(fromDaysAgo, Times.format(range.to() - DAY));
+    String row =
+        "{\"id\":1,\"owed\":%d,\"at\":\"%s\"}"
+            .formatted(fromDaysAgo, Times.format(range.to() - DAY));
     long id = shard.seal(target, LoadState.Kind.LOAD, range, null, row);
     shard.publishLoad(id);
     return id;
@@ -165,12 +167,15 @@ class LackingRowsTest {
 
   private Row change(long key, ChangeStamp.Kind kind, long sentAt) {
     long place = kind.isLogged() ? ++offset : 0;
-    return oldRow(key).id(key).stamp(new ChangeStamp(kind, true, 0, sentAt, sentAt, place, 0, 0, 0));
+    return oldRow(key)
+        .id(key)
+        .stamp(new ChangeStamp(kind, true, 0, sentAt, sentAt, place, 0, 0, 0));
   }
 
   private long store(Row row) {
     Table table = shard.catalog().table("bureau@v1");
-    return shard.write("bureau@v1", LoadState.STREAMED, RowBatch.builder(table.schema()).add(row).build());
+    return shard.write(
+        "bureau@v1", LoadState.STREAMED, RowBatch.builder(table.schema()).add(row).build());
   }
 
   private String read(String ref, long key) {

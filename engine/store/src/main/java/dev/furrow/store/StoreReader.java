@@ -1,8 +1,8 @@
 package dev.furrow.store;
 
-import dev.furrow.core.Times;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.RejectMark;
 import dev.furrow.store.read.EntityEvents;
 import java.util.function.Predicate;

@@ -7,7 +7,10 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,23 +119,23 @@ public final class Extent {
     }
     answerable = byField.clone();
     if (stream == null && follows(Level.V0_7) && !loaded.gaps().isEmpty()) {
-      Coverage accepted = recordedHoles().minus(losses.refused());
-      for (int field = 0; field < byField.length; field++) {
-        answerable[field] = withHoles(byField[field], saidEmpty.plus(accepted));
-        byField[field] = table.isBatchSource() ? answerable[field] : withHoles(byField[field], saidEmpty);
-      }
+      Coverage excused = recordedHoles().minus(losses.refused()).plus(saidEmpty);
+      Map<Coverage, Coverage> marked = new IdentityHashMap<>();
+      Map<Coverage, Coverage> whole = table.isBatchSource() ? marked : new IdentityHashMap<>();
+      Arrays.setAll(
+          answerable, i -> marked.computeIfAbsent(byField[i], own -> withHoles(own, excused)));
+      Arrays.setAll(
+          byField, i -> whole.computeIfAbsent(byField[i], own -> withHoles(own, saidEmpty)));
     }
   }
 
   /** A hole has a field if the load before it does. */
   private Coverage withHoles(Coverage covered, Coverage excused) {
-    Coverage all = covered;
-    for (TimeRange hole : loaded.gaps()) {
-      if (covered.contains(hole.from() - 1)) {
-        all = all.plus(Coverage.NONE.plus(hole).minus(excused.lacking(hole)));
-      }
+    Coverage holes = loaded.lacking(new TimeRange(loaded.start(), loaded.end()));
+    for (TimeRange hole : holes.ranges()) {
+      holes = covered.contains(hole.from() - 1) ? holes : holes.minus(hole);
     }
-    return all;
+    return covered.plus(holes.minus(holes.minus(excused)));
   }
 
   /** Whether a release's rules hold for it. */
@@ -149,7 +152,9 @@ public final class Extent {
     return byField[field + 1];
   }
 
-  /** The times of which there is a value to give, if only a marked one across a hole between loads. */
+  /**
+   * The times of which there is a value to give, if only a marked one across a hole between loads.
+   */
   public Coverage answerable(int field) {
     return answerable[field + 1];
   }
@@ -178,7 +183,8 @@ public final class Extent {
     long loadedTo = loadedTo(time, asOf);
     long due = lastDue(time, loadedTo);
     // Earlier releases also asked whole months for the month that they leave out.
- boolean leavesMonthOut = follows(Level.V0_7) && reach.window() instanceof Window window && window.isOfWholeMonths();
+    boolean leavesMonthOut =
+        follows(Level.V0_7) && reach.window() instanceof Window window && window.isOfWholeMonths();
     return Needed.of(reach, time, loadedTo)
         .through(leavesMonthOut ? Needed.of(reach, time, due + 1).end() : due);
   }

@@ -369,9 +369,12 @@ public final class TableHistory {
         lastsUntil);
   }
 
-  /** The part of a closed hole that no load owned then. Its team's word says nothing of the rest. */
+  /**
+   * The part of a closed hole that no load owned then. Its team's word says nothing of the rest.
+   */
   public Coverage saidEmpty(Gap hole) {
-    return Batches.rangesOf(publishedAnd(load -> load.visibleAt(hole.closedAt()))).lacking(hole.latest().range());
+    return Batches.rangesOf(publishedAnd(load -> load.visibleAt(hole.closedAt())))
+        .lacking(hole.latest().range());
   }
 
   private Coverage saidEmptyBy(long asOf) {

@@ -1,6 +1,5 @@
 package dev.furrow.store.engine;
 
-import dev.furrow.store.read.RecordTimes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.KeyField;
 import dev.furrow.core.TimeRange;
@@ -30,6 +29,7 @@ import dev.furrow.store.read.MovedRows;
 import dev.furrow.store.read.NulledKeyFinder;
 import dev.furrow.store.read.OutdatedRows;
 import dev.furrow.store.read.Prefetcher;
+import dev.furrow.store.read.RecordTimes;
 import dev.furrow.store.read.RejectMarkFinder;
 import dev.furrow.store.read.ValueFinder;
 import dev.furrow.store.segment.ExtentFinder.Want;
@@ -173,7 +173,8 @@ public final class Reader implements StoreReader {
       hasJudged = false;
       judgesHold =
           oldDeletions.release()
-              + oldMoves.release() + recordTimes.release()
+              + oldMoves.release()
+              + recordTimes.release()
               + moved.release()
               + outdated.release()
               + oldDoubles.release()
@@ -533,7 +534,8 @@ public final class Reader implements StoreReader {
 
   @Override
   public long writtenAt(Slice found, ShardStore store, int tableId, EntityKey entity, Sight sight) {
-    return judging(recordTimes).writtenAt(found, ((FolderStore) store).tableAt(tableId, sight), entity);
+    return judging(recordTimes)
+        .writtenAt(found, ((FolderStore) store).tableAt(tableId, sight), entity);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.furrow.store.read;
 
-import dev.furrow.store.block.Part;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
@@ -10,6 +9,7 @@ import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
 import dev.furrow.store.block.Columns;
 import dev.furrow.store.block.Dictionaries;
+import dev.furrow.store.block.Part;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.StoreTable;
 import java.util.ArrayList;
