@@ -682,6 +682,9 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1807](bugs/1807-earlier-time-hides-lag.md) | An earlier event time hid a stream's lag |
 | [1808](bugs/1808-ago-silences-a-warning.md) | One model with `ago` silenced a revert's warning for all |
 | [1809](bugs/1809-hole-ahead-of-a-window.md) | A promotion ignored a hole that its window had yet to reach |
+| [1810](bugs/1810-late-record-blanks-added-feature.md) | A view's added feature was a plain null if an older record came after the apply |
+| [1811](bugs/1811-hole-in-a-view-stops-ago.md) | One forgotten load of a batch view stopped every score of a model with `ago` |
+| [1812](bugs/1812-closed-hole-stops-scores.md) | Closing a hole between loads turned marked scores into refusals |
 | [1660](bugs/1660-gate-measures-undelivered-values.md) | A gate passed a bad version on values that its feed had not delivered |
 | [1661](bugs/1661-one-busy-key-ends-a-run.md) | One busy merchant blinded a monitor |
 | [1662](bugs/1662-stalled-part-blames-a-version.md) | A stalled shard of a second entity rolled back a sound model |

@@ -38,11 +38,12 @@ public enum Level {
    */
   V0_6(6),
   /**
-   * Release 0.7.0. Gaps and rejects go by where a window ends. A derived time under {@code ago}
-   * goes by a stored view's zone. A set of an earlier event time keeps its streams' lag. An export
-   * asks the shards what it lacks, and no new source is named {@code decisions}. A change feed's
-   * proof, breaks and key are in the catalog, its stamps have a key, and its values are marked
-   * during a reset.
+   * Release 0.7.0. A record that is older than a field marks its null. A closed hole between loads
+   * is whole, and a view is read inside an accepted one. Gaps and rejects go by where a window
+   * ends. A derived time under {@code ago} goes by a stored view's zone. A set of an earlier event
+   * time keeps its streams' lag. An export asks the shards what it lacks, and no new source is
+   * named {@code decisions}. A change feed's proof, breaks and key are in the catalog, its stamps
+   * have a key, and its values are marked during a reset.
    */
   V0_7(7);
 

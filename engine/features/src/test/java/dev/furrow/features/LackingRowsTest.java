@@ -169,7 +169,7 @@ class LackingRowsTest {
     long place = kind.isLogged() ? ++offset : 0;
     return oldRow(key)
         .id(key)
-        .stamp(new ChangeStamp(kind, true, 0, sentAt, sentAt, place, 0, 0, 0));
+        .stamp(new ChangeStamp(kind, true, 0, sentAt, sentAt, place, 0, 0, 0, 0));
   }
 
   private long store(Row row) {

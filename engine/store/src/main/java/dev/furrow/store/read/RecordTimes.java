@@ -38,7 +38,8 @@ public final class RecordTimes {
       Noted<ChangeStamp> last = stamps.getLast();
       // A row that an incremental snapshot reads again keeps the stamp of its last change.
       boolean isReadAgain =
-          stamps.stream().filter(one -> one.record.equals(last.record)).count() > 1;
+          stamps.stream().filter(one -> one.record.keyed(0).equals(last.record.keyed(0))).count()
+              > 1;
       return isReadAgain ? last.acceptedAt : last.record.sentAt();
     }
     return notes(table.companion(Companion.RECORDS), entity, time, acceptedAt, Provenance::of)
