@@ -130,8 +130,8 @@ public final class Evaluator {
 
   /**
    * Whether any table had a row of the entity at {@code asOf}, or for the last {@link #read} or
-   * {@link #train}, which must be of that entity. Its values stay valid. Whether it met a row
-   * depends on the way that it took, so that only spares the search.
+   * {@link #train}, which must be of that entity, and of no later instant. Its values stay valid.
+   * Whether it met a row depends on the way that it took, so that only spares the search.
    */
   public boolean knows(Plan plan, Catalog catalog, ShardStore store, EntityKey entity, long asOf) {
     if (metARow) {
@@ -139,7 +139,7 @@ public final class Evaluator {
     }
     try {
       List<Sight> sights = new ArrayList<>();
-      LongStream.of(asOf, lastInstant)
+      LongStream.of(asOf, Math.min(asOf, lastInstant))
           .distinct()
           .forEach(instant -> sights.add(Sight.at(instant, catalog::loadStates)));
       simulatedFields.forEach(
