@@ -6,6 +6,8 @@
 
 **Fix.** The copy that measures a lag judges it, in `Interruptions.judge`, and `Feeds.Lag` carries the verdict of its worst table. A replay sends its tolerance to the parts for that.
 
+A new tester (a model) found that a part on 0.6.0 gives no verdict, so that an outage in a mixed cluster rolled a sound version back. Below level 7 the subject's copy therefore judges such a lag too, as before.
+
 **Cost.** One spare bit of a lag's flags, which earlier releases overlook.
 
 **Test.** `ExcusedLagTest` has the verdict's way from the part. Only the tester's script shows the whole on five nodes.

@@ -7,6 +7,8 @@
 **Fix.** The refusal has none of the runtime's words, even for its caller, who need not be a reader. The other refusals of the evaluator and the scorers were read, and none quotes a stored value.
 `QuotedValues` cuts the words from decisions, gate and monitor results, moves and audit entries that earlier releases stored, as each is read.
 
-**Left.** The old bytes stay in the decision log until the entity is purged, and in the registry's log and annex, where they have no key.
+A new tester (a model) found them in a monitor's `action` too.
+
+**Left.** The first answer of a change that is retried under its key across the upgrade is not cut. The old bytes stay in the decision log until the entity is purged, and in the registry's log and annex, where they have no key.
 
 **Tests.** `UnrulyModelsTest.aFailureQuotesNoValue` and `QuotedValuesTest`.

@@ -29,6 +29,7 @@ public record MonitorResult(
   public MonitorResult {
     metrics = Collections.unmodifiableMap(new TreeMap<>(metrics));
     evidence = QuotedValues.cutFrom(evidence);
+    action = QuotedValues.cutFromAny(action);
   }
 
   public boolean failed() {

@@ -42,6 +42,19 @@ record HoldoutSize(Holdout holdout, BitSet unknown, BitSet gone, BitSet refused)
       if ((sizes.length > 1 || !unknown.isEmpty()) && sizes.length <= ImpactCheck.MAX_GROUPS) {
         int second = sizes.length > 1 ? sizes[sizes.length - 2] : 0;
         atLeast(rule.minEach(), "min_each", second, " in its second largest group");
+        requireNoGroupLost(rule, groups);
+      }
+    }
+  }
+
+  /** Leaving rows out must not hide the group that a version treats worst. */
+  private void requireNoGroupLost(HoldoutRule rule, String[] groups) {
+    for (String group : Arrays.stream(groups).filter(Objects::nonNull).distinct().toList()) {
+      IntPredicate isIn = row -> group.equals(groups[row]);
+      int left = entities(isIn);
+      int given = holdout.entities(isIn);
+      if (given >= rule.minEach()) {
+        atLeast(rule.minEach(), "min_each", left, " left in one of its groups");
       }
     }
   }

@@ -81,6 +81,11 @@ final class ShadowCheck {
     if (both.isEmpty()) {
       throw new Unmeasurable("no request got a score from both it and the champion");
     }
+    if (both.size() < check.minRequests()) {
+      throw new Unmeasurable(
+          "it needs %d requests that both it and the champion score, and has %d"
+              .formatted(check.minRequests(), both.size()));
+    }
     double[] after = both.stream().mapToDouble(one -> one.trial().score()).toArray();
     double[] before = both.stream().mapToDouble(LiveTraffic.Answer::rivalScore).toArray();
     double shift =

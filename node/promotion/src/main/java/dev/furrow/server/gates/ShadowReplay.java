@@ -310,9 +310,8 @@ public final class ShadowReplay {
       ShardStore store, Feeds.Lag own, Asked asked, Order order) {
     long tolerated =
         timeline.catalog().model(order.model()).toleratedLag(versionOf(order), asked.time());
-    Feeds.Lag lag =
-        Interruptions.judge(timeline.catalog(), store, asked.entity(), asked.time(), own, tolerated)
-            .worse(asked.others().lag());
+    Feeds.Lag others = asked.others().lag();
+    Feeds.Lag lag = own.worse(others);
     if (!Staleness.isTooStale(lag.micros(), tolerated)) {
       return null;
     }
@@ -322,7 +321,10 @@ public final class ShadowReplay {
                 lag.table().isEmpty() ? "the cluster's time" : lag.table(),
                 Durations.formatMicros(tolerated));
     FurrowException stale = FurrowException.stale(LagCause.FEED, text);
-    return lag.isExcused() ? Interruptions.blamedIn(stale) : stale;
+    return Interruptions.excuse(
+            timeline.catalog(), store, asked.entity(), asked.time(), lag, others, tolerated)
+        ? Interruptions.blamedIn(stale)
+        : stale;
   }
 
   private ModelVersion versionOf(Order order) {

@@ -8,6 +8,7 @@ import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.LagCause;
+import dev.furrow.core.Level;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -41,7 +42,7 @@ public final class Interruptions {
    * An entity's lag, excused if they are why it was more than is tolerated at {@code asOf}. Only a
    * copy of that entity's shard can tell.
    */
-  public static Feeds.Lag judge(
+  static Feeds.Lag judge(
       Catalog catalog,
       WatermarkHistory store,
       EntityKey entity,
@@ -58,6 +59,28 @@ public final class Interruptions {
                 lag.micros(),
                 tolerated);
     return isExcused ? lag.excused() : lag;
+  }
+
+  /**
+   * Whether the worst lag of a request is excused, on a copy of its subject's shard.
+   *
+   * @param worst of all its entities
+   * @param others of those but its subject, as their copies have judged it
+   */
+  public static boolean excuse(
+      Catalog catalog,
+      WatermarkHistory store,
+      EntityKey subject,
+      long asOf,
+      Feeds.Lag worst,
+      Feeds.Lag others,
+      long tolerated) {
+    boolean isOfAPart = others.micros() >= worst.micros();
+    // A copy on an earlier release gives no verdict.
+    if (isOfAPart && (others.isExcused() || catalog.cluster().level().isAtLeast(Level.V0_7))) {
+      return others.isExcused();
+    }
+    return judge(catalog, store, subject, asOf, worst, tolerated).isExcused();
   }
 
   /** The outages, and the stalls that held up this entity's rows. In the order of their ends. */

@@ -10,7 +10,6 @@ import dev.furrow.replication.Shards;
 import dev.furrow.server.decisions.Decision;
 import dev.furrow.server.decisions.ShardedLog;
 import dev.furrow.server.http.Disclosures;
-import dev.furrow.server.models.Feeds;
 import dev.furrow.server.models.Models;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Account;
@@ -167,18 +166,16 @@ final class ScoreAnswering {
   }
 
   private CompletableFuture<byte[]> refuse(Assessment assessment, FurrowException stale) {
-    Feeds.Lag others = assessment.others().lag();
-    Feeds.Lag worst =
-        others.micros() >= assessment.feeds().micros()
-            ? others
-            : Interruptions.judge(
-                timeline.catalog(),
-                assessment.store(),
-                assessment.question().request().entity(),
-                assessment.asOf(),
-                assessment.feeds(),
-                assessment.toleratedLag());
-    return Futures.refusal(worst.isExcused() ? Interruptions.blamedIn(stale).onEveryNode() : stale);
+    boolean isOurs =
+        Interruptions.excuse(
+            timeline.catalog(),
+            assessment.store(),
+            assessment.question().request().entity(),
+            assessment.asOf(),
+            assessment.feeds(),
+            assessment.others().lag(),
+            assessment.toleratedLag());
+    return Futures.refusal(isOurs ? Interruptions.blamedIn(stale).onEveryNode() : stale);
   }
 
   private CompletableFuture<byte[]> logged(

@@ -52,6 +52,7 @@ class QuotedValuesTest {
                 null)
             .reason(),
         new MonitorResult("shadow", 1, false, 1, Map.of(), stored, null, 1, null).evidence(),
+        new MonitorResult("shadow", 1, false, 1, Map.of(), "", null, 1, stored).action(),
         new GateResult(
                 "m", 1, "d", "shadow", null, 1, 0, false, "ann", "cards", stored, Map.of(),
                 List.of(), null, null, Map.of(), 1, 2, null)

@@ -33,6 +33,8 @@ class RefusedRowsTest {
   private static final String YESTERDAY = Times.format(Times.wallClock() - Times.DAY);
   private static final String BY_SPENDING =
       "features: ['spend@v1:total']\nmodel: {kind: linear, weights: [1], missing: 0}";
+  private static final String BY_FEES =
+      "tolerate_lag: 1h\nfeatures: ['%s_v@v1:total']\nmodel: {kind: linear, weights: [0], missing: 0}";
 
   private static Owner owner;
   private static FurrowClient client;
@@ -52,10 +54,12 @@ class RefusedRowsTest {
         sources:
           - {name: payments, entity: borrower, watermark: caught_up, FED}
           - {name: fees, entity: borrower, watermark: {producers: [p]}, FED}
+          - {name: dues, entity: borrower, watermark: {producers: [p]}, FED}
           - {name: sales, entity: shop, watermark: caught_up, FED}
         views:
           - {name: spend, version: 1, team: cards, source: payments, features: {total: {agg: sum, of: amount, window: 30d}}}
-          - {name: owed, version: 1, team: cards, source: fees, features: {total: {agg: sum, of: amount, window: 30d}}}
+          - {name: fees_v, version: 1, team: cards, source: fees, features: {total: {agg: sum, of: amount, window: 30d}}}
+          - {name: dues_v, version: 1, team: cards, source: dues, features: {total: {agg: sum, of: amount, window: 30d}}}
           - {name: trade, version: 1, team: cards, source: sales, features: {cards: {agg: count, latest_per: amount, window: 30d}}}
         """
             .replace(
@@ -82,7 +86,7 @@ class RefusedRowsTest {
             name: risk
             team: cards
             tolerate_lag: 1h
-            features: ['spend@v1:total', 'owed@v1:total']
+            features: ['spend@v1:total', 'fees_v@v1:total']
             model: {kind: linear, weights: [1, 1], missing: 0}
             """);
     gate("risk", "auc: {min: 0.7}, shadow: {max_shift: 0.5}");
@@ -93,14 +97,59 @@ class RefusedRowsTest {
     assertThat(evidence(early, "auc")).contains("serving would have refused 200 of its rows");
     assertThat(evidence(early, "shadow")).contains("0 are left", "200 requests were left out");
 
-    client.post(
-        "/v1/sources/fees/heartbeat",
-        Map.of("producer", "p", "time", Times.format(Times.wallClock())));
-    Map<String, JsonNode> current = run("risk", version, scoreAll("risk"));
+    heartbeat("fees");
+    String read = scoreAll("risk");
+    Map<String, JsonNode> current = run("risk", version, read);
 
     assertThat(current.get("auc").at("/metrics/auc").asDouble()).isZero();
     assertThat(current.get("shadow").at("/metrics/shift").asDouble()).isEqualTo(-2_500);
     assertThat(current.get("shadow").at("/metrics/requests").asInt()).isEqualTo(BORROWERS);
+    assertNoGroupIsHidden(unread, read);
+  }
+
+  private static void assertNoGroupIsHidden(String unread, String read) {
+    int version = client.register("name: fair\nteam: cards\n" + BY_FEES.formatted("fees"));
+    gate("fair", "adverse_impact: {column: group, threshold: 1}");
+    for (String ofThird : List.of(read, unread)) {
+      List<?> holdout =
+          IntStream.range(0, BORROWERS)
+              .mapToObj(
+                  id ->
+                      Map.of(
+                          "borrower",
+                          id,
+                          "group",
+                          "g" + id % 3,
+                          "event_time",
+                          id % 3 == 2 ? ofThird : read))
+              .toList();
+      JsonNode result = run("fair", version, holdout).get("adverse_impact");
+      assertThat(result.get("passed").asBoolean()).as("%s", result).isEqualTo(ofThird.equals(read));
+    }
+  }
+
+  /** The champion's feed was unread during the first requests. */
+  @Test
+  void aShiftIsJudgedOnlyOnEnoughRequestsThatBothVersionsScore() {
+    owner.promote("limit", BY_SPENDING);
+    scoreAll("limit");
+    heartbeat("dues");
+    owner.promote("limit", BY_FEES.formatted("dues"));
+    int version = client.register("name: limit\nteam: cards\n" + BY_SPENDING);
+    gate("limit", "shadow: {max_shift: 10}");
+    service.post("/v1/models/limit/score", Map.of("entity", 0, "durable", true));
+
+    assertThat(evidence(run("limit", version, List.of()), "shadow"))
+        .contains("both it and the champion score, and has 1");
+
+    scoreAll("limit");
+    assertThat(run("limit", version, List.of()).get("shadow").get("passed").asBoolean()).isTrue();
+  }
+
+  private static void heartbeat(String source) {
+    client.post(
+        "/v1/sources/" + source + "/heartbeat",
+        Map.of("producer", "p", "time", Times.format(Times.wallClock())));
   }
 
   @Test
@@ -180,11 +229,15 @@ class RefusedRowsTest {
         IntStream.range(0, BORROWERS)
             .mapToObj(id -> Map.of("borrower", id, "shop", id, "event_time", time, "label", id % 2))
             .toList();
+    return run(model, version, holdout);
+  }
+
+  private static Map<String, JsonNode> run(String model, int version, List<?> holdout) {
     Stream<JsonNode> results =
         client
             .post(
                 "/v1/models/%s/versions/%d/gate-runs".formatted(model, version),
-                Map.of("holdout", holdout))
+                holdout.isEmpty() ? Map.of() : Map.of("holdout", holdout))
             .get("results")
             .valueStream();
     return results.collect(Collectors.toMap(result -> result.get("check").asString(), it -> it));
