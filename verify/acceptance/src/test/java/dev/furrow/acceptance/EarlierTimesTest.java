@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** One stream is current, its twin is an hour behind, and a batch source has missed its loads. */
@@ -151,6 +152,44 @@ class EarlierTimesTest {
       reader.loadNextBatch();
       assertThat(reader.getVectorSchemaRoot().getVector("_stale").getObject(0)).isEqualTo(lags);
     }
+  }
+
+  /** Each stream was some seconds behind at its end, and the time since then is not added. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStreamThatHasEndedKeepsTheLagThatItHadThen(boolean isView) {
+    String name = isView ? "stopping" : "retiring";
+    String table =
+        "name: %s, team: cards, entity: borrower, time: at, watermark: event_time, complete_from: 2020-01-01T00:00:00Z"
+            .formatted(name);
+    String counted =
+        "{name: retiring_v, version: 1, team: cards, source: retiring, features: {n: {agg: count, window: 7d}}}";
+    owner.apply(
+        isView
+            ? "views: [{%s, version: 1, feed: stream, features: {n: long}}]".formatted(table)
+            : "{sources: [{%s, id: id}], views: [%s]}".formatted(table, counted));
+    String ref = isView ? "stopping@v1:n" : "retiring_v@v1:n";
+    client.heartbeat(isView ? "stopping@v1" : name, Times.wallClock() - 10 * Times.SECOND);
+    if (isView) {
+      CLUSTER.cli().text("view", "stop", "stopping@v1");
+    } else {
+      owner.apply("sources: [{%s, id: id, retired: true}]".formatted(table));
+    }
+    Object read =
+        Map.of(
+            "entity",
+            1,
+            "features",
+            List.of(ref, ref + " via links@v1:partner"),
+            "event_time",
+            Times.format(START - Times.HOUR));
+    long atItsEnd = client.post("/v1/read", read).get("lag_ms").asLong();
+
+    await().atMost(Duration.ofSeconds(30)).until(() -> lagOf(ref).toMillis() > atItsEnd + 2_000);
+
+    assertThat(client.post("/v1/read", read).get("lag_ms").asLong())
+        .isEqualTo(atItsEnd)
+        .isGreaterThan(9_000);
   }
 
   @Test

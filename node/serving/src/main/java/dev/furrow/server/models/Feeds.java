@@ -4,6 +4,7 @@ import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.ClockHistory;
 import dev.furrow.catalog.models.Staleness;
 import dev.furrow.catalog.tables.Extent;
+import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.Bytes;
@@ -35,6 +36,8 @@ public final class Feeds {
    * @param otherPartition the lag of another partition than the entity's. It marks an answer, but
    *     is no part of its lag.
    * @param isExcused whether the table is so far behind only because the cluster was interrupted
+   * @param sinceEnd how much of {@code streamMicros} has only come about since a stream was retired
+   *     or stopped
    */
   public record Lag(
       String table,
@@ -44,7 +47,8 @@ public final class Feeds {
       String stream,
       long streamMicros,
       long otherPartition,
-      boolean isExcused) {
+      boolean isExcused,
+      long sinceEnd) {
     public static final Lag NONE = new Lag("", 0, false, 0);
 
     private static final int CLOCKS_LEAPT = 1;
@@ -54,6 +58,9 @@ public final class Feeds {
     /** It adds no bytes, so earlier releases overlook it. */
     private static final int EXCUSED = 8;
 
+    /** From level 7. */
+    private static final int HAS_ENDED = 16;
+
     public Lag(
         String table,
         long micros,
@@ -62,7 +69,7 @@ public final class Feeds {
         String stream,
         long streamMicros,
         long otherPartition) {
-      this(table, micros, clocksLeapt, missedLoad, stream, streamMicros, otherPartition, false);
+      this(table, micros, clocksLeapt, missedLoad, stream, streamMicros, otherPartition, false, 0);
     }
 
     private Lag(String table, long micros, boolean clocksLeapt, long missedLoad) {
@@ -75,7 +82,20 @@ public final class Feeds {
 
     public Lag excused() {
       return new Lag(
-          table, micros, clocksLeapt, missedLoad, stream, streamMicros, otherPartition, true);
+          table,
+          micros,
+          clocksLeapt,
+          missedLoad,
+          stream,
+          streamMicros,
+          otherPartition,
+          true,
+          sinceEnd);
+    }
+
+    /** What the slowest stream has yet to deliver, which may change any earlier time. */
+    private long unread() {
+      return streamMicros - sinceEnd;
     }
 
     /** The lag that marks an answer but refuses none. */
@@ -97,6 +117,7 @@ public final class Feeds {
       if (other.micros <= micros
           && other.missedLoad <= missedLoad
           && other.streamMicros <= streamMicros
+          && other.unread() <= unread()
           && other.otherPartition <= otherPartition) {
         return this;
       }
@@ -110,7 +131,8 @@ public final class Feeds {
           slowest.stream,
           slowest.streamMicros,
           Math.max(otherPartition, other.otherPartition),
-          worst.isExcused);
+          worst.isExcused,
+          slowest.streamMicros - Math.max(unread(), other.unread()));
     }
 
     /** Without what a stream may yet change of earlier times. */
@@ -124,7 +146,8 @@ public final class Feeds {
           "",
           0,
           Math.max(0, otherPartition - ago),
-          isExcused);
+          isExcused,
+          0);
     }
 
     /**
@@ -140,14 +163,22 @@ public final class Feeds {
               stream,
               streamMicros,
               otherPartition,
-              isExcused && stream.equals(table))
+              isExcused && stream.equals(table),
+              sinceEnd)
           .worse(less(ago));
     }
 
-    /** That of a set's values at an event time. Instants before release 0.7.0 keep their marks. */
+    /**
+     * That of values at an event time. As under {@link #ago} a stream's counts, but only up to its
+     * end. Instants before release 0.7.0 keep their marks.
+     */
     public Lag at(long eventTime, long asOf, Catalog catalog) {
       long earlier = Math.max(0, asOf - eventTime);
-      return catalog.cluster().follows(Level.V0_7, asOf) ? ago(earlier) : less(earlier);
+      Lag ofStreams =
+          new Lag(stream, unread(), false, 0, "", 0, Math.max(0, otherPartition - sinceEnd));
+      return catalog.cluster().follows(Level.V0_7, asOf)
+          ? less(earlier).worse(ofStreams)
+          : less(earlier);
     }
 
     public void writeTo(Bytes.Writer out) {
@@ -155,13 +186,17 @@ public final class Feeds {
           (clocksLeapt ? CLOCKS_LEAPT : 0)
               | (streamMicros > 0 ? HAS_STREAM : 0)
               | (otherPartition > 0 ? HAS_OTHER_PARTITION : 0)
-              | (isExcused ? EXCUSED : 0);
+              | (isExcused ? EXCUSED : 0)
+              | (sinceEnd > 0 ? HAS_ENDED : 0);
       out.string(table).varint(micros).int8(flags).varint(missedLoad);
       if (otherPartition > 0) {
         out.varint(otherPartition);
       }
       if (streamMicros > 0) {
         out.string(stream).varint(streamMicros);
+      }
+      if (sinceEnd > 0) {
+        out.varint(sinceEnd);
       }
     }
 
@@ -181,7 +216,8 @@ public final class Feeds {
           hasStream ? in.string() : "",
           hasStream ? in.varint() : 0,
           otherPartition,
-          (flags & EXCUSED) != 0);
+          (flags & EXCUSED) != 0,
+          (flags & HAS_ENDED) == 0 ? 0 : in.varint());
     }
   }
 
@@ -387,9 +423,30 @@ public final class Feeds {
     if (lag == 0 && late == 0) {
       return Lag.NONE;
     }
-    return streams && catalog.cluster().follows(Level.V0_5, knownAt)
-        ? new Lag(table.name(), lag, false, late, table.name(), lag, 0)
-        : new Lag(table.name(), lag, false, late);
+    if (!streams || !catalog.cluster().follows(Level.V0_5, knownAt)) {
+      return new Lag(table.name(), lag, false, late);
+    }
+    // A current stream is spared the search.
+    long sinceEnd =
+        lag > ShardStore.LEAST_KEPT_LAG && catalog.cluster().follows(Level.V0_7, knownAt)
+            ? Math.min(lag, clock.realLag(endedFor(catalog, feed, asOf), asOf))
+            : 0;
+    return new Lag(table.name(), lag, false, late, table.name(), lag, 0, false, sinceEnd);
+  }
+
+  /** For how long a feed had been retired or stopped, or else 0. A retired view is stopped. */
+  private long endedFor(Catalog catalog, int feed, long asOf) {
+    if (storedViews[feed] instanceof ViewId view) {
+      return catalog.view(view).stoppedFor(asOf);
+    }
+    for (Gap gap : catalog.history(tableIds[feed]).gaps()) {
+      if (gap.cause() == Gap.Cause.RETIRED
+          && gap.at(asOf) instanceof Gap.Version then
+          && then.range().to() == Times.NEVER) {
+        return asOf - then.range().from();
+      }
+    }
+    return 0;
   }
 
   /** What a snapshot from before the upgrade took for the lag. */

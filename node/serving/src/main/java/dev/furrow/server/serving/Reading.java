@@ -299,7 +299,9 @@ public final class Reading implements RouteGroup {
       throw stale(timeline, feeds, read.store(), asOf);
     }
     long earlier = Math.max(0, asOf - eventTime);
-    return Math.max(feeds.ago(earlier).micros(), Math.max(lag, feeds.missedLoad()) - earlier);
+    return Math.max(
+        feeds.at(eventTime, asOf, timeline.catalog()).micros(),
+        Math.max(lag, feeds.missedLoad()) - earlier);
   }
 
   static FurrowException stale(Timeline timeline, Feeds.Lag feeds, ShardStore store, long asOf) {
@@ -365,7 +367,7 @@ public final class Reading implements RouteGroup {
         .record(query.entity(), others)
         .thenApply(
             _ -> {
-              long late = feeds == null ? 0 : feeds.ago(Math.max(0, asOf - eventTime)).late();
+              long late = feeds == null ? 0 : feeds.at(eventTime, asOf, timeline.catalog()).late();
               Long lag = feeds == null ? null : lag(read, feeds, eventTime, asOf);
               return Json.bytes(
                   new Answer(
