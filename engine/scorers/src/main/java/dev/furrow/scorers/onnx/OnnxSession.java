@@ -120,15 +120,21 @@ final class OnnxSession implements AutoCloseable {
       double[] scores = run(numbers);
       return index < scores.length ? scores[index] : Double.NaN;
     } catch (OrtException e) {
-      // The runtime's words may quote a value, which neither the caller nor the logs may have.
-      throw FurrowException.refused(
-          "the model failed on these values; "
-              + (String.valueOf(e.getMessage()).contains("alloc")
-                  ? "it could not allocate the memory for them"
-                  : "to see why, run it on this entity's training row"));
+      throw FurrowException.refused("the model failed on these values; " + causeOf(e));
     } finally {
       lock.unlockRead(stamp);
     }
+  }
+
+  /** The runtime's own words may quote a value, which neither the caller nor the logs may have. */
+  private static String causeOf(OrtException failure) {
+    String words = String.valueOf(failure.getMessage());
+    if (words.contains("Unknown Category")) {
+      return "one is new to its encoder (Unknown Category)";
+    }
+    return words.contains("alloc")
+        ? "it could not allocate the memory for them"
+        : "to see why, run it on this entity's training row";
   }
 
   @Override
