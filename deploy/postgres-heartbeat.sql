@@ -249,18 +249,22 @@ $$;
 -- Says that nothing so far has changed a table's rows unlogged, so that it needs no snapshot.
 CREATE OR REPLACE FUNCTION furrow.vouch(target regclass) RETURNS void
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-  UPDATE furrow.followed SET shape = furrow.shape(publication, schema_name, table_name), changes = '{}'
+  UPDATE furrow.followed SET shape = furrow.shape(publication, schema_name, table_name),
+    changes = jsonb_strip_nulls(jsonb_build_object('furrow.truncated', changes -> 'furrow.truncated'))
   FROM pg_class t JOIN pg_namespace n ON n.oid = relnamespace
   WHERE t.oid = target AND (schema_name, table_name) = (nspname, relname)
 $$;
 
--- A TRUNCATE is sent, and ends all earlier rows, so nothing before it matters.
+-- A TRUNCATE ends all earlier rows, so nothing before it matters. Furrow checks that it was sent.
 CREATE OR REPLACE FUNCTION furrow.truncated() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM furrow.vouch(TG_RELID) FROM furrow.followed
   WHERE (schema_name, table_name) = (TG_TABLE_SCHEMA, TG_TABLE_NAME)
   HAVING bool_and(furrow.shape(publication, schema_name, table_name) ->> 'fault' IS NULL);
+  UPDATE furrow.followed
+  SET changes = changes || jsonb_build_object('furrow.truncated', furrow.change('was truncated'))
+  WHERE (schema_name, table_name) = (TG_TABLE_SCHEMA, TG_TABLE_NAME);
   RETURN NULL;
 END
 $$;

@@ -16,6 +16,9 @@ A mirror's watermark moves only while an unbroken proof reaches from a snapshot 
 | A snapshot's rows | No shard gets one before the news of its snapshot. One without a notification is a break. | `ConnectorWatch.awaitSnapshotOf` |
 | A row's identity | Its entity, time and id, and the other columns of the record's key. A change of those columns is a break. | `RecordKeys`, `MirrorAppender.idOf`, `FeedKey` |
 | The definition | An edit of how rows are read is a break, unless it only takes what was rejected. | `FeedBreaks.judgeEdit` |
+| A whole snapshot | If nothing was missed before it, it should end no row. A sweep that finds one is a break. | `FeedProof.wasWholeBefore`, `ProofStore.noteEndedRow` |
+| Truncations | PostgreSQL's heartbeats report each, and one that the topic lacks is a break. | `Prover.checkTruncation` |
+| Untried databases | A table of Oracle's or SQL Server's has an accepted gap until its owner closes that. | `ProofStore.doubtUntriedQuery` |
 | Between two states | A shard marks its values from the start of a reset to the end of its sweep. | `ResetEffect` |
 
 A **break** (`FeedBreak`) is a gap of cause `broken`, with the connector's time of the place. Only a reset that was sent later closes it, or `furrow gaps close`. Finding it again opens nothing, so any reader may repeat the check.
@@ -62,12 +65,12 @@ A hole in the chain across a snapshot is judged likewise: a new slot's last lost
 |---|---|
 | A value that the database never had, for a moment | A row that moves, a transaction over several partitions, and a reload whose rows are read before the `TRUNCATE` in another partition. The cure is to show changes a heartbeat at a time on all shards, as a load is published. Not tried. |
 | `before` must match the stored row | Not built. `MirrorAppender` has both digests, but knows neither whether all earlier changes are read, nor whether a row was stored before a field was added. |
-| A blocking snapshot with a filter | No record shows it. While the chain is whole and no gap is open, a snapshot should end no row, so a sweep that finds one could be a break. |
-| A connector that is edited after the apply | A heartbeat that changes a probe row could show what it drops. |
+| A blocking snapshot with a filter | No record shows it, so it still passes in MySQL, and as the snapshot that closes a gap. The heartbeat could count the table's rows on request. |
+| A connector that is edited after the apply | Only a dropped `TRUNCATE` shows. A heartbeat that changes a probe row could show defaults for nulls, and other dropped operations. |
 | A chain for MySQL and MariaDB | Their heartbeat's row has a `before`, which should equal the last `after`. |
 | A copy of the disk from between the last heartbeat and a change | The chain is whole and the timeline the same, and under a second of changes is lost. |
-| Renumbering in replayed rejects, or in a backlog across a topic's growth | Rows that share an id are counted in the order of reading. Since that count no longer asks for one partition, a row that one transaction inserts and deletes can also leave an older one of its place, whose deletion is still unread in the old partition. |
+| Renumbering in a backlog across a topic's growth | Rows that share an id are counted in the order of reading. If the newer of two is rejected, the next deletion is taken for the older's. Since that count no longer asks for one partition, a row that one transaction inserts and deletes can also leave an older one of its place, whose deletion is still unread in the old partition. |
 | New rules of a time zone | They move rows as a new `time_zone` does, and open no gap. |
 | Gaps of other causes | They still close by comparing the connector's clock with the cluster's. |
-| An allow-list of settings and of statements; Oracle and SQL Server marked until tried | `ConnectorChecks`, `postgres-heartbeat.sql` and `SchemaLog` still list what is bad. |
+| An allow-list of settings and of statements | `ConnectorChecks`, `postgres-heartbeat.sql` and `SchemaLog` still list what is bad. |
 | A seeded test with real PostgreSQL, MySQL and MariaDB | `DebeziumProofTest` has fixed cases, on PostgreSQL. |

@@ -87,7 +87,7 @@ components:
         id: {type: integer}
         target: {$ref: '#/components/schemas/Target'}
         status: {enum: [open, accepted, filled, closed]}
-        cause: {enum: [retention, compaction, truncation, unchecked, recreated, skipped, rejects, restore, unloaded, dropped, renamed, deletion, recovery, retired, upgrade, moved, misread, broken, flattened, snapshot]}
+        cause: {enum: [retention, compaction, truncation, unchecked, recreated, skipped, rejects, restore, unloaded, dropped, renamed, deletion, recovery, retired, upgrade, moved, misread, broken, untried, flattened, snapshot]}
         detail: {type: string}
         from: {$ref: '#/components/schemas/Start'}
         to: {$ref: '#/components/schemas/TimeOrNull', description: Null while the cause lasts.}

@@ -17,6 +17,7 @@ import java.util.TreeMap;
  * @param committedAt when the database committed it, by its own clock
  * @param lead by how much the database's clock has been seen to be ahead
  * @param snapshotAt when the last snapshot began whose rows are counted
+ * @param wasWholeBefore whether no change had been missed by then, so that it should end no row
  * @param reportedAt for each unlogged change that the heartbeats report, the time from which a
  *     snapshot makes up for it
  */
@@ -29,6 +30,7 @@ public record FeedProof(
     long committedAt,
     long lead,
     long snapshotAt,
+    boolean wasWholeBefore,
     Map<String, Long> reportedAt) {
   public FeedProof {
     offsets = List.copyOf(offsets);

@@ -14,6 +14,7 @@ public record FeedBreak(Kind kind, long sentAt, String detail) {
     HEARTBEATS,
     CLOCK,
     SNAPSHOT,
+    TRUNCATION,
     KEY,
     /** An earlier release did not read the whole key. Scores go on, marked. */
     OLD_KEY,

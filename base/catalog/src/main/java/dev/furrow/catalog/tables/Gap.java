@@ -70,7 +70,8 @@ public record Gap(
     MISREAD("an earlier release guessed at what some rows meant"),
     SNAPSHOT(
         "the connector took another snapshot, which has no record of the rows deleted before it"),
-    BROKEN("nothing proves that its rows are still the database's");
+    BROKEN("nothing proves that its rows are still the database's"),
+    UNTRIED("nobody has said that its heartbeat's query reports unlogged changes");
 
     private final String words;
 

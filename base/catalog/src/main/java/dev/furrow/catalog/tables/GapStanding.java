@@ -75,6 +75,10 @@ public record GapStanding(
       return "it closes by itself, which takes every shard and, if there are rejects, the topic's secrets and schema registry; or give them up with `furrow rejects discard %s`"
           .formatted(table.name());
     }
+    if (gap.cause() == Gap.Cause.UNTRIED) {
+      return "check that dropping or switching a partition makes the table stale, and then run `furrow gaps close %d`"
+          .formatted(gap.id());
+    }
     if (table.connector() instanceof Connector connector && gap.cause() != Gap.Cause.RETIRED) {
       return gap.openedAt() <= connector.since()
           ? "it closes by itself, once the new topic's snapshot is read"

@@ -196,6 +196,7 @@ public final class TableHistory {
     long since = requireNonNull(table.connector()).since();
     return gaps.stream()
         .filter(gap -> !gap.closed() && gap.cause() != Gap.Cause.UPGRADE)
+        .filter(gap -> gap.cause() != Gap.Cause.UNTRIED)
         .filter(gap -> gap.openedAt() <= since || gap.precedes(resetAt))
         .toList();
   }

@@ -57,8 +57,21 @@ public final class MirrorNotes {
       if (isRetraction) {
         return new Standing(change, Math.max(0, sharing - 1));
       }
-      boolean joins = change.kind() == ChangeStamp.Kind.INSERTION && change.followsInTurn(stamp);
-      return new Standing(change, joins ? sharing + 1 : Math.max(1, sharing));
+      return new Standing(change, isJoinedBy(change) ? sharing + 1 : Math.max(1, sharing));
+    }
+
+    public boolean isJoinedBy(ChangeStamp change) {
+      return change.kind() == ChangeStamp.Kind.INSERTION && change.followsInTurn(stamp);
+    }
+
+    /** What is left when a row comes to one that has its id, and its values can't be read. */
+    public static Standing ofRejectedTwin(ChangeStamp change) {
+      return new Standing(change, 0).withDigest(1);
+    }
+
+    /** Whether it is such a one, whose transaction has yet to take the older row away. */
+    public boolean awaitsTwin() {
+      return rows == 0 && stamp.digest() != 0;
     }
 
     public Standing withDigest(long sum) {

@@ -174,6 +174,16 @@ final class MirrorAppender {
       if (stamp.kind() == ChangeStamp.Kind.REREAD_ROW && last.stamp().isLogged()) {
         stamp = last.stamp().keyed(stamp.key());
       }
+      if (!isThere && last.awaitsTwin() && stamp.continues(last.stamp())) {
+        // The stamp stays that of the rejected twin, so that its replay is stored.
+        note(row, here, id, last.withDigest(0));
+        return;
+      }
+      if (!isThere && last.isJoinedBy(stamp) && last.rows() == 1 && stamp.key() != 0) {
+        note(row, here, id, Standing.ofRejectedTwin(stamp));
+        retract(id, row);
+        return;
+      }
       next = last.after(stamp, !isThere);
       if (stamp.repeats(last.stamp())) {
         digest = last.rows() > 1 ? last.stamp().digest() : null;
@@ -189,17 +199,21 @@ final class MirrorAppender {
       // In a view, even one that is not served now, since it will be if the other goes.
       write(here, id, new Written(row, null));
     } else if (!next.isThere()) {
-      if (stamp.isOfView()) {
-        lastChanges.put(placeOf(row), row);
-      } else {
-        keepAs(id, row);
-      }
+      retract(id, row);
     } else if (next.rows() == 1 && digest != null) {
       long survivor = digest;
       // No match means that the older row went, and had been stored without some field or key.
       if (find(row, here, id, values -> values.digest() == survivor) instanceof Row values) {
         write(here, id, new Written(row, values));
       }
+    }
+  }
+
+  private void retract(RowId id, int row) {
+    if (rows.stamp(row).isOfView()) {
+      lastChanges.put(placeOf(row), row);
+    } else {
+      keepAs(id, row);
     }
   }
 

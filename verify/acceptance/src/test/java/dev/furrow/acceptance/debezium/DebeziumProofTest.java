@@ -92,19 +92,38 @@ class DebeziumProofTest {
     PIPELINE.cluster.nodes().startMissing();
     assertBroken(payments, "does not follow the one before");
 
-    String signal =
-        "{\"type\": \"execute-snapshot\", \"data\": {\"data-collections\": [\"bank.*\"], \"type\": \"blocking\"}}";
-    try (var producer = PIPELINE.broker.producer(Map.of())) {
-      Futures.await(
-          producer.send(
-              new ProducerRecord<>("signals", "db".getBytes(UTF_8), signal.getBytes(UTF_8))));
-    }
+    snapshot("");
     for (Payments table : List.of(payments, instalments, recreated)) {
       table.assertEqualsSql(Times.wallClock());
     }
   }
 
   @Order(4)
+  @Test
+  void aSnapshotWithAFilterIsMarked() {
+    snapshot(
+        ", 'additional-conditions': [{'data-collection': 'bank.payments', 'filter': 'SELECT * FROM bank.payments WHERE borrower = 2'}]");
+    eventually().untilAsserted(() -> assertBroken(payments, "if it had a filter"));
+    instalments.assertEqualsSql(Times.wallClock());
+
+    snapshot("");
+    payments.assertEqualsSql(Times.wallClock());
+  }
+
+  @Order(6)
+  @Test
+  void aTruncationThatAnEditedConnectorDropsIsMarked() {
+    PIPELINE.stop("db");
+    settings.remove("skipped.operations");
+    PIPELINE.connect.callUntilTaken("PUT", "/connectors/db/config", settings);
+    PIPELINE.connect.callUntilTaken("PUT", "/connectors/db/resume", Map.of());
+    payments.assertEqualsSql(Times.wallClock());
+    payments.sql("TRUNCATE @");
+
+    assertBroken(payments, "set `skipped.operations: none`");
+  }
+
+  @Order(5)
   @Test
   void aSnapshotCountsThoughTheConnectorsOtherTopicsWereMadeAgain() {
     PIPELINE.stop("db");
@@ -115,6 +134,17 @@ class DebeziumProofTest {
     PIPELINE.resumeFromNothing("db");
 
     payments.assertEqualsSql(deletedBy);
+  }
+
+  private static void snapshot(String more) {
+    String signal =
+        "{'type': 'execute-snapshot', 'data': {'data-collections': ['bank.*'], 'type': 'blocking'%s}}"
+            .formatted(more)
+            .replace('\'', '"');
+    try (var producer = PIPELINE.broker.producer(Map.of())) {
+      Futures.await(
+          producer.send(new ProducerRecord<>("signals", "db".getBytes(UTF_8), signal.getBytes(UTF_8))));
+    }
   }
 
   private static void recreate(String topic) {

@@ -125,6 +125,10 @@ final class FollowedTopic implements AutoCloseable {
     consumer.pause(List.of(partitions.get(partition)));
   }
 
+  void leaveAll() {
+    consumer.pause(partitions);
+  }
+
   void poll(java.util.function.Consumer<ConsumerRecord<ByteBuffer, ByteBuffer>> reader) {
     for (ConsumerRecord<ByteBuffer, ByteBuffer> record : consumer.poll(POLL)) {
       if (record.value() != null) {

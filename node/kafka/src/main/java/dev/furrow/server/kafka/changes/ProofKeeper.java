@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.changes;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.catalog.definitions.Connector;
@@ -93,10 +94,16 @@ final class ProofKeeper implements Prover.Surroundings, AutoCloseable {
       closeAudit();
       storeIfDue();
     }
-    return through;
+    // The sweep that a watermark sets off looks at what was stored of its snapshot.
+    return !store.canStore() || (stored != null && stored.snapshotAt() == prover.snapshotAt())
+        ? through
+        : Times.BEGINNING;
   }
 
   private boolean vouches(Heartbeat beat) {
+    if (beat.isRow() && connector.schemaChanges() == null) {
+      store.doubtUntriedQuery();
+    }
     if (beat.unlogged() != null) {
       reportedAt = beat.sentAt();
     } else if (beat.sentAt() - ConnectorWatch.SILENCE_NANOS / 1_000 < reportedAt) {
@@ -143,6 +150,30 @@ final class ProofKeeper implements Prover.Surroundings, AutoCloseable {
   @Override
   public long rowsScanned() {
     return log.rowsScanned();
+  }
+
+  @Override
+  public boolean hasTruncation(long sentAfter, long madeFrom) {
+    try (FollowedTopic topic = new FollowedTopic(access, access.assignment().kafka().topic())) {
+      topic.seekBefore(sentAfter);
+      AtomicBoolean isFound = new AtomicBoolean();
+      topic.readToEnd(
+          record -> {
+            if (topic.decoder.stamp(record.value(), connector) instanceof ChangeStamp stamp
+                && stamp.kind() == ChangeStamp.Kind.TRUNCATION
+                && stamp.madeAt() >= madeFrom) {
+              isFound.set(true);
+              topic.leaveAll();
+            }
+          },
+          patience.apply(topic.name));
+      return isFound.get();
+    }
+  }
+
+  @Override
+  public long sweptAt() {
+    return connector.sweptAt();
   }
 
   private void closeAudit() {

@@ -1,5 +1,11 @@
 package dev.furrow.server.kafka.changes;
 
+import dev.furrow.core.rows.ChangeStamp;
+import dev.furrow.core.Times;
+import dev.furrow.core.TimeRange;
+import dev.furrow.catalog.tables.TableHistory;
+import dev.furrow.catalog.tables.LostTimes;
+import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.FeedProof;
 import dev.furrow.catalog.shards.Partitions;
@@ -12,14 +18,14 @@ import dev.furrow.timeline.Timeline;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a mirror's proof and its breaks in the registry. Any thread may call it. */
-final class ProofStore {
+public final class ProofStore {
   private final Timeline timeline;
   private final int tableId;
 
   /** The last break, while the cluster's level has no gap for it. */
   private Command.@Nullable ReportFeedBreak held;
 
-  ProofStore(Timeline timeline, int tableId) {
+  public ProofStore(Timeline timeline, int tableId) {
     this.timeline = timeline;
     this.tableId = tableId;
   }
@@ -52,6 +58,34 @@ final class ProofStore {
     }
   }
 
+  /**
+   * Call it before a snapshot ends a row. If no change was missed it should end none, and no record
+   * tells a snapshot with a filter from a whole one.
+   */
+  public void noteEndedRow(ChangeStamp reset) {
+    if (stored() instanceof FeedProof proof
+        && proof.wasWholeBefore()
+        && !reset.isLogged()
+        && proof.snapshotAt() == reset.sentAt()
+        && timeline.catalog().history(tableId).gaps().stream().allMatch(Gap::closed)) {
+      String detail =
+          "the snapshot of %s lacks rows whose deletion was never sent; if it had a filter, take one without"
+              .formatted(Times.format(reset.sentAt()));
+      record(new FeedBreak(FeedBreak.Kind.SNAPSHOT, reset.endsAt(), detail), reset.sentAt());
+    }
+  }
+
+  /** In Oracle and SQL Server all rests on the owner's query, which nobody else has run. */
+  public void doubtUntriedQuery() {
+    TableHistory history = timeline.catalog().history(tableId);
+    String key = Gap.UNTRACED + Gap.Cause.UNTRIED.code();
+    if (canStore() && history.findGap(key) == null) {
+      TimeRange all = new TimeRange(LostTimes.firstOf(history.table()), Times.NEVER);
+      String detail = "see docs/reference/change-feeds.md#other-databases-heartbeats";
+      submit(new Command.OpenGap(tableId, key, Gap.Cause.UNTRIED, all, Times.NEVER, detail));
+    }
+  }
+
   /** Why the table must stay stale, for want of a gap that would say so. */
   synchronized @Nullable String objection(long resetAt) {
     return held == null || held.found().sentAt() < resetAt
@@ -59,7 +93,7 @@ final class ProofStore {
         : held.found().detail() + "; the table is stale until the connector takes a snapshot";
   }
 
-  private boolean canStore() {
+  boolean canStore() {
     return timeline.catalog().cluster().level().isAtLeast(Level.V0_7);
   }
 

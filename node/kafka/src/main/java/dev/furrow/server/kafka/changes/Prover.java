@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.changes;
 
+import static java.util.Objects.requireNonNullElse;
 import dev.furrow.catalog.shards.FeedProof;
 import dev.furrow.catalog.tables.FeedBreak;
 import dev.furrow.catalog.tables.FeedBreak.Kind;
@@ -32,6 +33,12 @@ final class Prover {
     SnapshotAudit.Census count(ChangeStamp snapshot);
 
     long rowsScanned();
+
+    /** Whether the table's topic has a truncation that was committed from then on. */
+    boolean hasTruncation(long sentAfter, long madeFrom);
+
+    /** When the last reset began that all shards have swept, or 0. */
+    long sweptAt();
   }
 
   /** A clock that is put back by less changes no order that matters. */
@@ -64,6 +71,10 @@ final class Prover {
   private long snapshotAt = Times.BEGINNING;
   private @Nullable Hole hole;
   private int promptBeats;
+  private boolean wasWholeBefore;
+
+  /** Whether heartbeats have been lost since the proof was last settled. */
+  private boolean hasSkipped;
 
   /** The reset on which a proof rests that an earlier release began, until that is settled. */
   private @Nullable ChangeStamp inherited;
@@ -81,6 +92,7 @@ final class Prover {
     committedAt = stored.committedAt();
     lead = stored.lead();
     snapshotAt = stored.snapshotAt();
+    wasWholeBefore = stored.wasWholeBefore();
     reportedAt.putAll(stored.reportedAt());
   }
 
@@ -91,7 +103,11 @@ final class Prover {
 
   FeedProof proof(String topicId, List<Long> offsets) {
     return new FeedProof(
-        topicId, offsets, link, history, sentAt, committedAt, lead, snapshotAt, reportedAt);
+        topicId, offsets, link, history, sentAt, committedAt, lead, snapshotAt, wasWholeBefore, reportedAt);
+  }
+
+  long snapshotAt() {
+    return snapshotAt;
   }
 
   /** Whether the proof has begun, and no later snapshot has yet to be judged. */
@@ -137,6 +153,9 @@ final class Prover {
     ChangeStamp unsettled = unsettled(snapshot);
     checkLink(beat, snapshot, unsettled);
     checkClock(beat, snapshot);
+    if (isSettled(snapshot)) {
+      checkTruncation(beat);
+    }
     link = next == null ? 0 : next.own();
     history = next == null ? "" : next.history();
     followClocks(beat);
@@ -160,6 +179,7 @@ final class Prover {
         link == 0
             ? next == null || !isFirst || inherited != null
             : next != null && next.previous() == link && next.history().equals(history);
+    hasSkipped |= !follows && unsettled != null;
     if (follows || isMoot(beat.sentAt(), snapshot)) {
       return;
     }
@@ -191,6 +211,19 @@ final class Prover {
           "the connector's clock went back from about %s, so its changes and snapshots have no order"
               .formatted(Times.format(latest));
       surroundings.record(new FeedBreak(Kind.CLOCK, latest, detail), committedAt);
+    }
+  }
+
+  private void checkTruncation(Heartbeat beat) {
+    for (Heartbeat.Unlogged report : requireNonNullElse(beat.unlogged(), List.<Heartbeat.Unlogged>of())) {
+      if (report.isTruncation()
+          && !reportedAt.containsKey(keyOf(report))
+          && !surroundings.hasTruncation(sentAt, report.at() - SMALL_STEP)) {
+        String detail =
+            "the TRUNCATE of %s is not in the topic; set `skipped.operations: none` in the connector"
+                .formatted(Times.format(report.at()));
+        surroundings.record(new FeedBreak(Kind.TRUNCATION, beat.sentAt(), detail), committedAt);
+      }
     }
   }
 
@@ -230,6 +263,18 @@ final class Prover {
     if (hole != null && !isHoleBefore) {
       surroundings.record(hole.found, hole.lostAfter);
     }
+    long sweptAt = surroundings.sweptAt();
+    wasWholeBefore =
+        link != 0
+            && !hasSkipped
+            && snapshotAt != Times.BEGINNING
+            && snapshotAt <= sweptAt
+            && reports.stream()
+                .allMatch(
+                    one ->
+                        one.isTruncation()
+                            ? one.at() <= sweptAt
+                            : !matters.test(one) || dateOf(one) < sweptAt);
     for (Heartbeat.Unlogged report : late) {
       // A logged change from before it that was sent after the snapshot has undone that.
       if (report.at() < firstMadeAt) {
@@ -240,6 +285,7 @@ final class Prover {
     snapshotAt = start;
     inherited = null;
     hole = null;
+    hasSkipped = false;
     promptBeats = 0;
   }
 

@@ -39,7 +39,12 @@ public record Heartbeat(
    * @param column empty for the whole table
    * @param at when it was noticed. A heartbeat gives that by the database's clock.
    */
-  public record Unlogged(String column, long at, String what) {}
+  public record Unlogged(String column, long at, String what) {
+    /** Such a one has a record of its own, and is reported only so that this can be checked. */
+    public boolean isTruncation() {
+      return column.equals("furrow.truncated");
+    }
+  }
 
   /** Reads what {@code deploy/postgres-heartbeat.sql} emits. Others may send any text there. */
   static Heartbeat ofMessage(

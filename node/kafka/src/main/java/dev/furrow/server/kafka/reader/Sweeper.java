@@ -1,5 +1,7 @@
 package dev.furrow.server.kafka.reader;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.furrow.server.kafka.changes.ProofStore;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.catalog.Catalog;
@@ -136,6 +138,7 @@ public final class Sweeper {
     ChangeStamp stamp =
         ChangeStamp.unlogged(ChangeStamp.Kind.SWEEP, reset.isOfView(), reset.sentAt(), 0);
     List<Row> due = new ArrayList<>();
+    AtomicBoolean hasEndedRow = new AtomicBoolean();
     int most =
         Math.min(
             ROWS_PER_WRITE,
@@ -145,6 +148,9 @@ public final class Sweeper {
         reset,
         Sight.at(at, timeline.catalog()::loadStates),
         version -> {
+          if (!hasEndedRow.getAndSet(true)) {
+            new ProofStore(timeline, table.id()).noteEndedRow(reset);
+          }
           Row row = new Row(0).entity(version.entity()).time(version.eventTime()).retract();
           due.add(row.id(version.id().toString()).stamp(stamp));
           if (due.size() == most) {

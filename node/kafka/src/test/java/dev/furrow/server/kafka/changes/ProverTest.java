@@ -28,6 +28,8 @@ class ProverTest implements Prover.Surroundings {
   private long link = (now - Times.HOUR) * 1_000;
   private String history = "7 00000001";
   private long rowsInTopic = 3;
+  private boolean hasTruncation = true;
+  private long sweptAt;
   private long firstMadeAt = Times.NEVER;
 
   @BeforeEach
@@ -35,6 +37,7 @@ class ProverTest implements Prover.Surroundings {
     report();
     snapshot();
     beat(3);
+    sweptAt = snapshot.sentAt();
   }
 
   @Test
@@ -175,6 +178,36 @@ class ProverTest implements Prover.Surroundings {
     assertThat(breaks).isEmpty();
   }
 
+  @Test
+  void aTruncationThatTheTopicLacksBreaksIt() {
+    reports.add(new Heartbeat.Unlogged("furrow.truncated", now, ""));
+    beat(2);
+    assertThat(breaks).isEmpty();
+
+    hasTruncation = false;
+    reports.set(1, new Heartbeat.Unlogged("furrow.truncated", now, ""));
+    beat(2);
+    assertThat(breaks).extracting(FeedBreak::kind).containsExactly(Kind.TRUNCATION);
+  }
+
+  @Test
+  void aSnapshotShouldEndNoRowUnlessChangesMayHaveBeenMissed() {
+    assertThat(wasWholeBefore(() -> {})).isTrue();
+    assertThat(wasWholeBefore(this::make)).isFalse();
+    assertThat(wasWholeBefore(this::report)).isFalse();
+    assertThat(wasWholeBefore(() -> reports.add(new Heartbeat.Unlogged("furrow.truncated", now, ""))))
+        .isFalse();
+    assertThat(wasWholeBefore(() -> {})).isTrue();
+  }
+
+  private boolean wasWholeBefore(Runnable first) {
+    first.run();
+    long start = snapshot();
+    beat(2);
+    sweptAt = start;
+    return prover.proof("id", List.of(0L)).wasWholeBefore();
+  }
+
   private boolean isExcused(Heartbeat.Unlogged report) {
     return prover.dateOf(report) < snapshot.sentAt();
   }
@@ -227,6 +260,16 @@ class ProverTest implements Prover.Surroundings {
   @Override
   public SnapshotAudit.Census count(ChangeStamp of) {
     return new SnapshotAudit.Census(rowsInTopic, firstMadeAt);
+  }
+
+  @Override
+  public boolean hasTruncation(long sentAfter, long madeFrom) {
+    return hasTruncation;
+  }
+
+  @Override
+  public long sweptAt() {
+    return sweptAt;
   }
 
   @Override

@@ -186,6 +186,19 @@ class MirrorRowsTest {
   }
 
   @Test
+  void anUntriedQueryMarksValuesUntilTheOwnersWordWhateverSnapshotsCome() {
+    start(Level.NEWEST, false, "");
+    node.proofStore().doubtUntriedQuery();
+    snapshot(new Row(1, 1, 100));
+    assertThat(served()).isEqualTo(MARKED);
+    assertThat(values().boxed(0)).as("scores go on").isEqualTo(100L);
+
+    node.closeGaps();
+    node.proofStore().doubtUntriedQuery();
+    assertThat(served()).isEqualTo("100");
+  }
+
+  @Test
   void theOwnersWordClosesABreak() {
     start(Level.NEWEST, false, "time_zone: UTC,");
     snapshot(new Row(1, 1, 100));
@@ -211,6 +224,23 @@ class MirrorRowsTest {
     }
 
     assertThat(served()).isEqualTo("2000");
+  }
+
+  @Test
+  void renumberingKeepsEveryRowWhenItsRejectsAreReplayed() {
+    hasTwoColumns = false;
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 1), new Row(2, 1, 20), new Row(3, 1, 300));
+    begin();
+    for (Row row : List.of(new Row(1, 1, 1), new Row(2, 1, 20), new Row(3, 1, 300))) {
+      send("d", row, null, json -> json.replace("amount", "paid"));
+      send("c", null, new Row(row.loan + 1, 1, row.amount), json -> json.replace("amount", "paid"));
+    }
+    assertThat(served()).isEqualTo(MARKED);
+
+    define("", "renamed: {paid: amount},");
+    assertThat(node.replay().remaining()).isZero();
+    assertThat(served()).isEqualTo("321");
   }
 
   @Test

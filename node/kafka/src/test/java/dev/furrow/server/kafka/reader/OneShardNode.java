@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.reader;
 
+import dev.furrow.server.kafka.changes.ProofStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -281,6 +282,10 @@ final class OneShardNode implements AutoCloseable {
 
   long watermark() {
     return store.watermark(table().id(), now());
+  }
+
+  ProofStore proofStore() {
+    return new ProofStore(timeline, table().id());
   }
 
   boolean isAmidReset() {
