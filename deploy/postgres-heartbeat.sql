@@ -5,7 +5,7 @@
 -- such a way. It takes no lock on a followed table. See docs/guides/kafka.md#change-feeds.
 --
 -- Run this file in the connector's database as the tables' owner, and then once as a superuser, for
--- the event trigger at its end. It can be run again.
+-- the event triggers at its end. It can be run again.
 
 CREATE SCHEMA IF NOT EXISTS furrow;
 
@@ -55,6 +55,18 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     AND NOT (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = session_user)
 $$;
 
+-- The entry by which a publication has all of a schema. PostgreSQL 14 has none.
+CREATE OR REPLACE FUNCTION furrow.listing(publication name, schema_id oid) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF to_regclass('pg_publication_namespace') IS NULL THEN
+    RETURN '';
+  END IF;
+  RETURN coalesce((SELECT n.oid::text FROM pg_publication p JOIN pg_publication_namespace n ON pnpubid = p.oid
+                   WHERE pubname = publication AND pnnspid = schema_id), '');
+END
+$$;
+
 -- What the catalogs say of a table, or null if there is none.
 CREATE OR REPLACE FUNCTION furrow.shape(publication name, schema_name name, table_name name)
 RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -69,9 +81,13 @@ RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
               FROM furrow.family(t.oid) part JOIN pg_inherits link ON inhparent = part.oid),
     'columns', (SELECT coalesce(jsonb_object_agg(attname, jsonb_build_object(
                   'number', attnum,
-                  'version', a.xmin::text,
+                  'version', concat_ws(' ', a.xmin, a.cmin),
+                  'is_generated', attgenerated <> '',
                   'has_zone', atttypid = 'timestamptz'::regtype,
-                  'is_filled', atthasdef OR atthasmissing OR attnotnull OR typdefault IS NOT NULL,
+                  'is_filled', atthasdef OR attnotnull OR typdefault IS NOT NULL OR attname = ANY (ARRAY(
+                    -- A partitioned table keeps such values only in its partitions.
+                    SELECT attname FROM pg_attribute WHERE atthasmissing
+                      AND attrelid = (SELECT min(oid) FROM furrow.family(t.oid) WHERE relkind = 'r'))),
                   'labels', (SELECT coalesce(jsonb_object_agg(e.oid, enumlabel), '{}')
                              FROM pg_enum e WHERE enumtypid IN (y.oid, typbasetype)))), '{}')
                 FROM pg_attribute a JOIN pg_type y ON y.oid = atttypid
@@ -80,6 +96,12 @@ RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
                     FROM pg_publication p
                     LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = t.oid
                     WHERE pubname = publication),
+    'listing', furrow.listing(publication, n.oid),
+    'schema', n.xmin::text,
+    'move_watch', (SELECT xmin::text FROM pg_event_trigger WHERE evtname = 'furrow_moved' AND evtenabled = 'A'),
+    -- What furrow.moved has noted.
+    'moved', coalesce((SELECT substring(obj_description(oid, 'pg_trigger') FROM 'moved=(\d+)')
+                       FROM pg_trigger WHERE tgrelid = t.oid AND tgname = 'furrow_truncated'), ''),
     'guard', (SELECT r.oid FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid
               WHERE pubname = 'furrow_keeps_logged' AND prrelid = t.oid),
     'versions', (SELECT jsonb_object_agg(oid, xmin::text) FROM pg_class
@@ -95,7 +117,8 @@ RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
                JOIN pg_trigger g ON tgrelid = part.oid AND tgname IN ('furrow_truncated', 'furrow_emptied'),
                LATERAL (SELECT m[1], m[2] FROM regexp_matches(
                  obj_description(g.oid, 'pg_trigger'), '(\w+)=(\d+)', 'g') m) noted(key, value)
-               WHERE key = 'identity' OR part.oid = t.oid AND furrow.hides_rows(t, key = 'forced')),
+               WHERE key = 'identity' OR key IN ('forced', 'secured') AND part.oid = t.oid
+                 AND furrow.hides_rows(t, key = 'forced')),
     'fault', CASE
       WHEN EXISTS (SELECT FROM furrow.family(t.oid) WHERE relkind <> 'p' AND relreplident <> 'f')
         THEN 'lacked REPLICA IDENTITY FULL, which furrow.follow sets'
@@ -130,7 +153,12 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
       WHEN new ->> 'fault' IS NOT NULL THEN new ->> 'fault'
       WHEN old -> 'id' IS DISTINCT FROM new -> 'id' THEN 'was replaced by another of its name'
       WHEN old -> 'naming' <> new -> 'naming' THEN 'was renamed, or given to another owner'
-      WHEN old ->> 'publication' <> new ->> 'publication' THEN 'had its publication altered'
+      WHEN old ->> 'publication' <> new ->> 'publication' OR old -> 'listing' <> new -> 'listing'
+        THEN 'had its publication altered'
+      WHEN old -> 'moved' <> new -> 'moved'
+        THEN 'had its schema altered, lost a partition or became one, if only for a while'
+      WHEN old -> 'schema' <> new -> 'schema' AND (old ->> 'move_watch' = new ->> 'move_watch') IS NOT TRUE
+        THEN 'had its schema altered without furrow_moved, which a superuser must create'
       WHEN new ->> 'guard' IS NULL OR old -> 'guard' <> new -> 'guard'
         THEN 'was not in furrow_keeps_logged, where furrow.follow puts it'
       WHEN NOT new -> 'links' @> (old -> 'links') OR EXISTS (SELECT FROM files WHERE has IS NULL)
@@ -203,7 +231,10 @@ RETURNS pg_lsn LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_te
     own = greatest(own, extract(epoch FROM clock_timestamp()) * 1e9) + 1 + (random() * 1e6)::bigint;
 
   SELECT pg_logical_emit_message(true, jsonb_build_object(
-           'furrow', coalesce(jsonb_object_agg(schema_name || '.' || table_name, changes), '{}'),
+           'furrow', coalesce(jsonb_object_agg(schema_name || '.' || table_name, changes || (
+             -- A snapshot has such a column and a change does not, so this never ends.
+             SELECT coalesce(jsonb_object_agg(key, furrow.change('was generated, and so in no change,')), '{}')
+             FROM jsonb_each(shape -> 'columns') WHERE value -> 'is_generated' = 'true')), '{}'),
            'furrow_link', (
              SELECT jsonb_build_object('own', own, 'previous', previous, 'history',
                system_identifier || ' ' || left(pg_walfile_name(pg_current_wal_lsn()), 8))
@@ -312,6 +343,52 @@ DO $do$ BEGIN
   END IF;
 EXCEPTION WHEN insufficient_privilege THEN
   RAISE NOTICE 'until a superuser runs this file, any ALTER TABLE or GRANT makes its table stale';
+END $do$;
+
+-- Nor does a schema's name that is put back, or a partition that comes and goes. This notes those in
+-- the same way, for whoever runs the statement. So it calls nothing that a table's owner has made.
+DO $do$ BEGIN
+  IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'furrow_moved') THEN
+    DROP FUNCTION IF EXISTS furrow.moved;
+    CREATE FUNCTION furrow.moved() RETURNS event_trigger
+    LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    DECLARE
+      root record;
+      subjects oid[] := ARRAY(
+        SELECT objid FROM pg_event_trigger_ddl_commands() c LEFT JOIN pg_class t ON t.oid = objid
+        WHERE c.classid = 'pg_namespace'::regclass OR relkind = 'p' OR relispartition);
+    BEGIN
+      IF subjects = '{}' AND tg_tag <> 'DROP TABLE' THEN
+        RETURN;
+      END IF;
+      FOR root IN
+        SELECT t.oid::regclass AS target, note, parts,
+               parts < noted OR relnamespace = ANY (subjects) OR EXISTS (
+                 SELECT FROM pg_inherits link
+                 WHERE inhrelid = t.oid AND inhparent = ANY (subjects) AND age(link.xmin) <= 0) AS has_moved,
+               parts <> coalesce(noted, 1) AS is_recounted
+        FROM pg_trigger g JOIN pg_class t ON t.oid = tgrelid,
+        LATERAL (SELECT coalesce(obj_description(g.oid, 'pg_trigger'), '')) comment(note),
+        LATERAL (SELECT substring(note FROM 'parts=(\d+)')::bigint) last(noted),
+        LATERAL (WITH RECURSIVE member(id) AS (
+                   SELECT t.oid UNION SELECT inhrelid FROM pg_inherits JOIN member ON inhparent = id)
+                 SELECT count(*) FROM member) family(parts)
+        WHERE tgname = 'furrow_truncated'
+      LOOP
+        CONTINUE WHEN root.has_moved IS NOT TRUE AND NOT root.is_recounted;
+        EXECUTE format('COMMENT ON TRIGGER furrow_truncated ON %s IS %L', root.target, concat(
+          regexp_replace(root.note, CASE WHEN root.has_moved THEN '(parts|moved)' ELSE 'parts' END || '=\d+ ', '', 'g'),
+          'parts=', root.parts, ' ',
+          CASE WHEN root.has_moved THEN 'moved=' || (extract(epoch FROM clock_timestamp()) * 1e6)::bigint || ' ' END));
+      END LOOP;
+    END
+    $$;
+    CREATE EVENT TRIGGER furrow_moved ON ddl_command_end
+    WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE', 'DROP TABLE', 'ALTER SCHEMA')
+    EXECUTE FUNCTION furrow.moved();
+    ALTER EVENT TRIGGER furrow_moved ENABLE ALWAYS;
+  END IF;
+EXCEPTION WHEN insufficient_privilege THEN NULL;
 END $do$;
 
 REVOKE ALL ON FUNCTION furrow.heartbeat FROM PUBLIC;

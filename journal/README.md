@@ -720,3 +720,5 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1838](bugs/1838-stream-given-up.md) | A stream that was over 10 s behind no longer came first |
 | [1839](bugs/1839-hand-overs-and-empty-tests.md) | One hiccup cost seven hand-overs, and two tests could not fail |
 | [1707](bugs/1707-filtered-snapshot.md) | A filtered snapshot deleted rows, and a dropped TRUNCATE kept them |
+| [1708](bugs/1708-settings-that-drop-changes.md) | `apply` took settings that drop or alter changes |
+| [1709](bugs/1709-unseen-statements.md) | Statements changed rows unseen |

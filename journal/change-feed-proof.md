@@ -19,6 +19,7 @@ A mirror's watermark moves only while an unbroken proof reaches from a snapshot 
 | A whole snapshot | If nothing was missed before it, it should end no row. A sweep that finds one is a break. | `FeedProof.wasWholeBefore`, `ProofStore.noteEndedRow` |
 | Truncations | PostgreSQL's heartbeats report each, and one that the topic lacks is a break. | `Prover.checkTruncation` |
 | Untried databases | A table of Oracle's or SQL Server's has an accepted gap until its owner closes that. | `ProofStore.doubtUntriedQuery` |
+| Settings and statements | A connector's setting and a statement of MySQL's pass only if they are known to be harmless. | `HarmlessSettings`, `ConnectorScope`, `Statement` |
 | Between two states | A shard marks its values from the start of a reset to the end of its sweep. | `ResetEffect` |
 
 A **break** (`FeedBreak`) is a gap of cause `broken`, with the connector's time of the place. Only a reset that was sent later closes it, or `furrow gaps close`. Finding it again opens nothing, so any reader may repeat the check.
@@ -72,5 +73,7 @@ A hole in the chain across a snapshot is judged likewise: a new slot's last lost
 | Renumbering in a backlog across a topic's growth | Rows that share an id are counted in the order of reading. If the newer of two is rejected, the next deletion is taken for the older's. Since that count no longer asks for one partition, a row that one transaction inserts and deletes can also leave an older one of its place, whose deletion is still unread in the old partition. |
 | New rules of a time zone | They move rows as a new `time_zone` does, and open no gap. |
 | Gaps of other causes | They still close by comparing the connector's clock with the cluster's. |
-| An allow-list of settings and of statements | `ConnectorChecks`, `postgres-heartbeat.sql` and `SchemaLog` still list what is bad. |
+| An allow-list of PostgreSQL's statements | `postgres-heartbeat.sql` still compares the catalogs for what is known to be bad. An event trigger gets no parsed statement in SQL, so it could only count every `ALTER TABLE`. |
+| MySQL's rollback of a prepared XA transaction | No record shows it. The heartbeat's query could watch a counter in `performance_schema`. Not tried. |
+| MariaDB 11.4 and later | Said to give no positions within a transaction. Changes at one position go by their sending, but their order against a `TRUNCATE` has not been run. |
 | A seeded test with real PostgreSQL, MySQL and MariaDB | `DebeziumProofTest` has fixed cases, on PostgreSQL. |

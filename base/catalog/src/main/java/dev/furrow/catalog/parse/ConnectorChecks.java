@@ -1,5 +1,6 @@
 package dev.furrow.catalog.parse;
 
+import java.util.HashSet;
 import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings.Format;
 import dev.furrow.core.FurrowException;
@@ -11,7 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Refuses the settings under which Debezium's records would differ from its database. No record
+ * Refuses the settings under which Debezium's records may differ from its database. No record
  * shows most of them, so this is the only place where they can be found.
  */
 final class ConnectorChecks {
@@ -26,6 +27,8 @@ final class ConnectorChecks {
   /** With these, a heartbeat or two may be late before scores are refused. */
   private static final int LONGEST_HEARTBEAT_MILLIS = 2_000;
 
+  private static final int MOST_UNKNOWN = 20;
+
   private static final String DROPS_CHANGES = "a change that fails is dropped";
   private static final String PARTIAL_SNAPSHOT = "a snapshot may lack rows that the table has";
   private static final String DEFAULT_FOR_NULL = "a null arrives as its column's DEFAULT";
@@ -37,6 +40,7 @@ final class ConnectorChecks {
           "org.apache.kafka.connect.transforms.DropHeaders");
 
   private final Element connector;
+  private final Set<String> judged = new HashSet<>();
   private final List<String> problems = new ArrayList<>();
 
   private ConnectorChecks(Element connector) {
@@ -51,6 +55,7 @@ final class ConnectorChecks {
     checks.silenceShows();
     checks.valuesAreKept(encoding);
     checks.envelopeIsKept();
+    checks.restIsHarmless();
     if (!checks.problems.isEmpty()) {
       throw FurrowException.badInput(
           connector.location()
@@ -73,6 +78,9 @@ final class ConnectorChecks {
     allow("event.deserialization.failure.handling.mode", DROPS_CHANGES, "fail");
     allow("inconsistent.schema.handling.mode", DROPS_CHANGES, "fail");
     allow("slot.drop.on.stop", "the changes during a restart are lost", "false");
+    allow("offset.mismatch.strategy", "changes are skipped", "no_validation", "trust_offset");
+    allow("lsn.flush.mode", "changes are skipped", "connector", "manual");
+    allow("schema.history.internal.skip.unparseable.ddl", "a statement is not seen", "false");
     allow("producer.override.acks", "a broker's failure loses changes", "all", "-1");
     allow("log.mining.transaction.retention.ms", "a long transaction is dropped", "0");
     allow("log.mining.buffer.transaction.events.threshold", "a large transaction is dropped", "0");
@@ -208,6 +216,19 @@ final class ConnectorChecks {
     }
   }
 
+  private void restIsHarmless() {
+    connector.entries().keySet().stream()
+        .filter(key -> !judged.contains(key) && !ConnectorScope.looksAt(key))
+        .filter(key -> !HarmlessSettings.have(key))
+        .limit(MOST_UNKNOWN)
+        .forEach(
+            key ->
+                note(
+                    key,
+                    "remove `%.100s`".formatted(key),
+                    "changes may be dropped or altered, for all that Furrow knows (if you know better, leave it out only here)"));
+  }
+
   /** For a setting whose default is wrong. */
   private void require(String key, String wanted, String harm) {
     expect(key, wanted::equalsIgnoreCase, wanted, harm);
@@ -238,6 +259,7 @@ final class ConnectorChecks {
 
   /** Empty if it is not set. Debezium ignores the case of its choices. */
   private String value(String key) {
+    judged.add(key);
     return connector.optional(key).map(Element::text).orElse("").strip().toLowerCase(Locale.ROOT);
   }
 

@@ -149,7 +149,7 @@ public final class DefinitionParser {
     return new SourceDefinition(
         source.required("team").name(),
         schema,
-        isStreamed(source, "source", "stream") ? TableParser.stream(source) : null,
+        isStreamed(source, "source", "stream") ? TableParser.stream(source, schema) : null,
         source.optional("origin").map(Element::time).orElse(Times.BEGINNING),
         source.orNull("max_lag", Element::positiveDuration),
         LoadScheduleParser.parse(source));
@@ -217,12 +217,13 @@ public final class DefinitionParser {
 
   private StoredView stored(Element view, ViewId id, String team, Map<String, Element> features) {
     boolean streamed = isStreamed(view, "view", "batch");
+    TableSchema schema = schema(view, id.toString(), null, features);
     return new StoredView(
         id,
         team,
-        schema(view, id.toString(), null, features),
+        schema,
         view.orNull("ttl", Element::positiveDuration),
-        streamed ? TableParser.stream(view) : null,
+        streamed ? TableParser.stream(view, schema) : null,
         view.orNull("max_lag", Element::positiveDuration));
   }
 

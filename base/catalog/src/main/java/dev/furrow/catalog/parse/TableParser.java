@@ -1,5 +1,6 @@
 package dev.furrow.catalog.parse;
 
+import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaProperties;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.StreamSettings;
@@ -195,10 +196,11 @@ final class TableParser {
     return listed.stream().map(name -> name.text(MAX_IGNORED_NAME)).distinct().toList();
   }
 
-  static StreamSettings stream(Element table) {
+  static StreamSettings stream(Element table, TableSchema schema) {
     KafkaSettings kafka = table.orNull("kafka", _ -> kafka(table));
     long completeFrom = table.optional("complete_from").map(Element::time).orElse(Times.NEVER);
-    if (kafka != null && kafka.connector() != null) {
+    if (kafka != null && kafka.connector() instanceof Connector connector) {
+      ConnectorScope.check(table.required("kafka").required("connector"), schema, kafka, connector);
       return new StreamSettings(kafka, completeFrom, Watermark.CAUGHT_UP);
     }
     Element watermark =

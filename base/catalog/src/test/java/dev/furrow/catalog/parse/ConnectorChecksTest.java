@@ -64,6 +64,9 @@ class ConnectorChecksTest {
           snapshot.select.statement.overrides       | public.loans   | remove `snapshot.select.statement.overrides`
           time.precision.mode                       | connect        | set `time.precision.mode: adaptive`
           time.precision.mode                       | isostring      | set `time.precision.mode: adaptive`
+          offset.mismatch.strategy                  | trust_slot     | set `offset.mismatch.strategy: no_validation`
+          slot.stream.params                        | a=b            | remove `slot.stream.params`
+          converters                                | own            | remove `converters`
           post.processors                           | reselect       | remove `post.processors`
           transforms                                | filter         | take `filter` out of `transforms`
           """)
@@ -71,6 +74,33 @@ class ConnectorChecksTest {
     settings.put(key, value);
     int line = FIRST_SETTINGS_LINE + List.copyOf(settings.keySet()).indexOf(key);
     assertThatThrownBy(() -> parse("json")).hasMessageContaining("t.yaml:" + line + ": " + remedy);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          table.include.list          ; public.loans                  ; changes of public.payments
+          table.include.list          ; public.loans, Public.pay.{1,9} ;
+          table.exclude.list          ; public.pay.*                  ; changes of public.payments
+          table.exclude.list          ; public.pay                    ;
+          schema.include.list         ; other                         ; changes of public
+          schema.exclude.list         ; furrow                        ;
+          column.exclude.list         ; .*amount                      ; public.payments.amount
+          column.include.list         ; .*(id|at|amount)              ; public.payments.borrower
+          column.truncate.to.1.chars  ; public.payments.borrower      ; public.payments.borrower
+          column.mask.with.4.chars    ; public.payments.card          ;
+          table.include.list          ; (                             ; regular expressions
+          column.exclude.list         ; (.*.*.*.*){30}x               ; too long
+          """)
+  void aListMustLeaveWhatTheTableReadsAsItIs(String key, String list, String refusal) {
+    settings.put(key, list);
+    if (refusal == null) {
+      assertThatCode(() -> parse("json")).doesNotThrowAnyException();
+    } else {
+      assertThatThrownBy(() -> parse("json")).hasMessageContaining(refusal);
+    }
   }
 
   @Test

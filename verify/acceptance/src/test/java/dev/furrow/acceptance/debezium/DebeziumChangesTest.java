@@ -1,5 +1,6 @@
 package dev.furrow.acceptance.debezium;
 
+import java.util.HashMap;
 import static dev.furrow.acceptance.debezium.Pipeline.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -164,7 +165,9 @@ class DebeziumChangesTest {
     }
     unfollowed = new Payments(PIPELINE, "elsewhere", "unfollowed");
     PIPELINE.broker.createTopic(unfollowed.topic(settings), 1);
-    unfollowed.apply(unfollowed.following(settings));
+    Map<String, String> claimed = new HashMap<>(settings);
+    claimed.remove("schema.include.list");
+    unfollowed.apply(unfollowed.following(claimed));
     PIPELINE.client.apply(
         TABLES.values().stream()
             .collect(

@@ -86,6 +86,7 @@ class DebeziumProofTest {
   @Order(3)
   @Test
   void aDatabaseThatWentBackWhileTheNodeWasDownIsMarkedUntilASnapshot() {
+    send("db.message", "no heartbeat");
     PIPELINE.cluster.nodes().kill("n1");
     // As in a copy of the disk from some heartbeats ago.
     payments.sql("UPDATE furrow.last_beat SET own = own - 5e9; SELECT furrow.heartbeat()");
@@ -141,9 +142,13 @@ class DebeziumProofTest {
         "{'type': 'execute-snapshot', 'data': {'data-collections': ['bank.*'], 'type': 'blocking'%s}}"
             .formatted(more)
             .replace('\'', '"');
+    send("signals", signal);
+  }
+
+  private static void send(String topic, String value) {
     try (var producer = PIPELINE.broker.producer(Map.of())) {
       Futures.await(
-          producer.send(new ProducerRecord<>("signals", "db".getBytes(UTF_8), signal.getBytes(UTF_8))));
+          producer.send(new ProducerRecord<>(topic, "db".getBytes(UTF_8), value.getBytes(UTF_8))));
     }
   }
 

@@ -37,6 +37,14 @@ class HeartbeatScriptTest {
           true  | copier | GRANT SELECT ON t TO copier; ALTER TABLE t ADD remark text                         |
           true  | owner  | DROP TRIGGER furrow_emptied ON low; ALTER TABLE low REPLICA IDENTITY DEFAULT; SELECT follow('t') | a superuser must create
           true  | owner  | BEGIN; ALTER TABLE low REPLICA IDENTITY DEFAULT; SELECT follow('t'); TRUNCATE t; ALTER TABLE low REPLICA IDENTITY DEFAULT; SELECT follow('t'); COMMIT | if only for a while
+          true  | owner  | ALTER SCHEMA furrow RENAME TO aside; ALTER SCHEMA aside RENAME TO furrow           | if only for a while
+          false | owner  | ALTER SCHEMA furrow RENAME TO aside; ALTER SCHEMA aside RENAME TO furrow           | a superuser must create
+          true  | copier | GRANT CREATE ON SCHEMA furrow TO copier; CREATE TABLE u (id int); DROP TABLE u     |
+          true  | owner  | CREATE TABLE high PARTITION OF t FOR VALUES IN (5); ALTER TABLE t DETACH PARTITION high | lost a partition
+          true  | owner  | CREATE TABLE high PARTITION OF t FOR VALUES IN (5); DROP TABLE high                | lost a partition
+          true  | copier | CREATE TABLE high PARTITION OF t FOR VALUES IN (5); SELECT follow('t')             |
+          true  | owner  | CREATE TABLE u (LIKE t) PARTITION BY LIST (id); ALTER TABLE u ATTACH PARTITION t DEFAULT; ALTER TABLE u DETACH PARTITION t | became one
+          true  | owner  | ALTER TABLE t ADD fee int DEFAULT 5; ALTER TABLE t ALTER fee DROP DEFAULT          | a value for each row
           false | owner  | ALTER TABLE low REPLICA IDENTITY DEFAULT; ALTER TABLE low REPLICA IDENTITY FULL    | a superuser must create
           false | owner  | INSERT INTO t VALUES (1); DELETE FROM t; VACUUM ANALYZE t                          |
           """)
@@ -49,9 +57,9 @@ class HeartbeatScriptTest {
     database.sql(
         asOwner
             + """
-            CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
-            CREATE TABLE low PARTITION OF t DEFAULT; SELECT follow('t'); SELECT vouch('t');
-            GRANT USAGE ON SCHEMA furrow TO copier; GRANT EXECUTE ON FUNCTION heartbeat TO copier""");
+            CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
+            CREATE TABLE low PARTITION OF t DEFAULT; SELECT follow('t');
+            GRANT USAGE ON SCHEMA furrow TO copier; GRANT EXECUTE ON FUNCTION heartbeat TO copier; SELECT vouch('t')""");
     String beat = "SET SESSION AUTHORIZATION %s; SELECT furrow.heartbeat()".formatted(role);
     database.sql(beat);
 

@@ -149,10 +149,10 @@ public final class ConnectorWatch implements AutoCloseable {
   }
 
   private void follow(FollowedTopic notes, Heartbeats beats, @Nullable ProofKeeper keeper) {
-    // An old heartbeat that is dated ahead would pass for a new one.
-    boolean areOld = keeper != null;
-    for (long heardAt = System.nanoTime(); !closed; areOld = false) {
-      List<Heartbeat> heard = areOld ? beats.backlog() : beats.next();
+    for (long heardAt = System.nanoTime(); !closed; ) {
+      // An old heartbeat that is dated ahead would pass for a new one.
+      boolean areOld = beats.areOld();
+      List<Heartbeat> heard = beats.next();
       heardAt = heard.isEmpty() ? heardAt : System.nanoTime();
       long now = timeline.time();
       readToEnd(notes);
@@ -167,9 +167,12 @@ public final class ConnectorWatch implements AutoCloseable {
       if (!areOld && objection == null) {
         vouchedThrough = Math.max(vouchedThrough, Math.min(through, now));
       }
+      boolean isSilent = System.nanoTime() - heardAt > SILENCE_NANOS;
       report(
-          problem(
-              System.nanoTime() - heardAt > SILENCE_NANOS,
+          isSilent && beats.fault() instanceof String fault
+              ? "the connector's heartbeats can't be read: " + fault
+              : problem(
+              isSilent,
               objection != null || keeper == null ? objection : keeper.objection()));
     }
   }

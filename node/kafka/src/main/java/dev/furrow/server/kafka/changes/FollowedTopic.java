@@ -84,6 +84,11 @@ final class FollowedTopic implements AutoCloseable {
     return partitions.stream().map(consumer::position).toList();
   }
 
+  /** With the records of open transactions. */
+  List<Long> ends() {
+    return partitions.stream().map(prober.endOffsets(partitions)::get).toList();
+  }
+
   void seekToBeginning() {
     consumer.seekToBeginning(partitions);
   }
@@ -135,6 +140,14 @@ final class FollowedTopic implements AutoCloseable {
         reader.accept(record);
       }
     }
+  }
+
+  void pollOnly(
+      int partition, java.util.function.Consumer<ConsumerRecord<ByteBuffer, ByteBuffer>> reader) {
+    consumer.pause(partitions);
+    consumer.resume(List.of(partitions.get(partition)));
+    poll(reader);
+    consumer.resume(partitions);
   }
 
   /**

@@ -1,5 +1,11 @@
 package dev.furrow.server.kafka.changes;
 
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.ErrorCode;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.catalog.definitions.Connector;
@@ -29,6 +35,10 @@ final class Heartbeats implements AutoCloseable {
   /** Those that are read, while an earlier one may still be on its way in another partition. */
   private final List<Heartbeat> waiting = new ArrayList<>();
 
+  private final Map<Integer, Heartbeat> newest = new HashMap<>();
+  private @Nullable List<Long> startingEnds;
+  private @Nullable String fault;
+
   Heartbeats(FollowedTopic.Access access, Function<String, Runnable> patience) {
     this.patience = patience;
     connector = requireNonNull(access.assignment().table().connector());
@@ -56,31 +66,63 @@ final class Heartbeats implements AutoCloseable {
     return waiting.isEmpty() ? topic.offsets() : null;
   }
 
-  /** All that the topic has. */
-  List<Heartbeat> backlog() {
-    readToEnd();
-    return release();
+  /** Whether the next ones may have been sent before it started. */
+  boolean areOld() {
+    return !behind().isEmpty();
+  }
+
+  private List<Integer> behind() {
+    if (startingEnds == null) {
+      startingEnds = topic.ends();
+    }
+    List<Long> ends = startingEnds;
+    List<Long> offsets = topic.offsets();
+    return IntStream.range(0, ends.size())
+        .filter(at -> offsets.get(at) < ends.get(at))
+        .boxed()
+        .toList();
   }
 
   /** Waits a little for some. */
   List<Heartbeat> next() {
-    if (waiting.isEmpty()) {
+    if (areOld()) {
+      // A backlog may be of years, so the partitions are merged as they are read.
+      topic.pollOnly(Collections.min(behind(), byNewest()), this::take);
+      waiting.removeIf(beat -> beat.link() == null && beat.unlogged() == null);
+      if (areOld() && !topic.hasOnePartition()) {
+        return newest.get(Collections.min(behind(), byNewest())) instanceof Heartbeat reached
+            ? releaseThrough(reached)
+            : List.of();
+      }
+    } else if (waiting.isEmpty()) {
       topic.poll(this::take);
     }
-    return release();
+    if (waiting.isEmpty() || topic.hasOnePartition()) {
+      return release(waiting.size());
+    }
+    Heartbeat reached = Collections.max(waiting, IN_ORDER);
+    readToEnd();
+    return releaseThrough(reached);
   }
 
-  private List<Heartbeat> release() {
-    int count = waiting.size();
-    if (count > 0 && !topic.hasOnePartition()) {
-      Heartbeat newest = Collections.max(waiting, IN_ORDER);
-      readToEnd();
-      waiting.sort(IN_ORDER);
-      count = waiting.lastIndexOf(newest) + 1;
-    }
+  private Comparator<Integer> byNewest() {
+    return Comparator.comparing(newest::get, Comparator.nullsFirst(IN_ORDER));
+  }
+
+  private List<Heartbeat> releaseThrough(Heartbeat last) {
+    waiting.sort(IN_ORDER);
+    return release((int) waiting.stream().filter(one -> IN_ORDER.compare(one, last) <= 0).count());
+  }
+
+  private List<Heartbeat> release(int count) {
     List<Heartbeat> ready = List.copyOf(waiting.subList(0, count));
     waiting.subList(0, count).clear();
     return ready;
+  }
+
+  /** Why the last record was no heartbeat, if it could not be read. */
+  @Nullable String fault() {
+    return fault;
   }
 
   private void readToEnd() {
@@ -88,8 +130,17 @@ final class Heartbeats implements AutoCloseable {
   }
 
   private void take(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-    if (topic.decoder.heartbeat(record.value(), connector) instanceof Heartbeat beat) {
-      waiting.add(beat);
+    try {
+      if (topic.decoder.heartbeat(record.value(), connector) instanceof Heartbeat beat) {
+        waiting.add(beat);
+        newest.merge(record.partition(), beat, BinaryOperator.maxBy(IN_ORDER));
+      }
+      fault = null;
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.BAD_INPUT) {
+        throw e;
+      }
+      fault = e.getMessage(); // If it was one, the next shows a hole.
     }
   }
 

@@ -18,26 +18,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class SchemaLog {
   private static final String VOUCH = "furrow.vouch";
-  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_$]++");
 
   /** InnoDB changes such rows below the log. */
-  private static final Pattern CASCADE =
-      Pattern.compile("\\bon\\s++(?:delete|update)\\s++(?:cascade|set)\\b");
-
-  private static final Pattern ALTERATION =
-      Pattern.compile("\\balter\\s++(?:online\\s++)?table\\b");
-
-  private static final Pattern OF_ALL_ROWS =
-      Pattern.compile(
-          "\\b(?:(?:drop|truncate|exchange)\\s++partition|rename\\s++(?!column\\b|index\\b|key\\b)|convert|tablespace|blackhole)\\b|\\brename\\s*+[`\"]");
+  private static final Pattern CASCADE = Pattern.compile("\\bon (?:delete|update) (?:cascade|set) ");
 
   /** These change a second table too, of which the record says nothing. */
-  private static final Pattern OF_TWO_TABLES = Pattern.compile("\\b(?:exchange|convert)\\b");
+  private static final Pattern OF_TWO_TABLES = Pattern.compile("\\b(?:exchange|convert) ");
 
-  /** They name a column, and leave it as it is. */
-  private static final Pattern MENTION =
-      Pattern.compile(
-          "\\b(?:index|key|unique|references)\\b[^(),;]*+\\([^()]*+\\)|\\bafter\\s++[`\\w]++");
+  private static final Pattern OF_DATABASE =
+      Pattern.compile("\\b(?:drop|replace) (?:database|schema) ");
 
   private final Connector connector;
   private final String name;
@@ -57,50 +46,39 @@ final class SchemaLog {
   }
 
   void add(SchemaChange change) {
-    String text = change.statement().toLowerCase(Locale.ROOT).strip();
-    if (!change.connector().equals(connector.name()) || !concernsTable(change, text)) {
+    Statement statement = new Statement(change.statement());
+    if (!change.connector().equals(connector.name()) || !concernsTable(change, statement)) {
       return;
     }
-    boolean isVouchedFor = text.contains(VOUCH);
+    boolean creates = statement.startsWith("create") && statement.changes().contains("");
+    if (change.isOfSnapshot() && !creates) {
+      return;
+    }
+    cascades =
+        ((cascades && !creates) || statement.has(CASCADE))
+            && !statement.excusesCascades()
+            && !statement.vouches();
     if (change.isOfSnapshot()) {
-      if (text.startsWith("create")) {
-        isDescribed = true;
-        cascades = !isVouchedFor && CASCADE.matcher(text).find();
-      }
-    } else if (isVouchedFor) {
+      isDescribed = true;
+    } else if (statement.vouches() || statement.startsWith("truncate")) {
       lastByColumn.clear();
-      cascades = false;
     } else {
-      cascades |= CASCADE.matcher(text).find();
       String what = "was the subject of `%.120s`".formatted(change.statement().strip());
-      for (String column : changedBy(text)) {
-        lastByColumn.put(column, new Unlogged(column, change.sentAt(), what));
+      for (String column : statement.changes()) {
+        if (column.isEmpty() || isRead.test(column)) {
+          lastByColumn.put(column, new Unlogged(column, change.sentAt(), what));
+        }
       }
     }
   }
 
-  private boolean concernsTable(SchemaChange change, String text) {
+  private boolean concernsTable(SchemaChange change, Statement statement) {
     return change.tables().stream()
             .anyMatch(one -> connector.isOfTable(change.database() + "." + one))
-        || (OF_TWO_TABLES.matcher(text).find() && wordsOf(text).contains(name))
+        || (statement.has(OF_TWO_TABLES) && statement.names(name))
         || (!change.isOfSnapshot()
-            && text.matches("(?s).*\\b(?:drop|replace)\\s+(?:database|schema)\\b.*")
+            && statement.has(OF_DATABASE)
             && connector.table().startsWith(change.database() + "."));
-  }
-
-  /** The empty name stands for the whole table. */
-  private List<String> changedBy(String text) {
-    if (text.matches("(?s)(?:truncate|(?:create|drop)\\s+(?:\\w+\\s+)?index)\\b.*")) {
-      return List.of();
-    }
-    if (!ALTERATION.matcher(text).find() || OF_ALL_ROWS.matcher(text).find()) {
-      return List.of("");
-    }
-    return wordsOf(MENTION.matcher(text).replaceAll(" ")).stream().filter(isRead).toList();
-  }
-
-  private static List<String> wordsOf(String text) {
-    return WORD.matcher(text).results().map(word -> word.group()).toList();
   }
 
   /** Their times are the connector's. */

@@ -19,7 +19,7 @@ class SchemaLogTest {
   private final SchemaLog log =
       new SchemaLog(
           new Connector("db", "s.pay", "beats", "notes", "db", null, 0, 0, null),
-          Set.of("id", "amount")::contains);
+          Set.of("id", "amount", "loan amount")::contains);
 
   @ParameterizedTest
   @CsvSource(
@@ -30,6 +30,17 @@ class SchemaLogTest {
           pay         | ALTER TABLE pay ADD (x int, amount int DEFAULT 1)               | amount
           pay         | ALTER TABLE pay DROP KEY k, CHANGE cents amount decimal(9, 2)   | amount
           pay         | ALTER TABLE pay RENAME COLUMN cents TO amount                   | amount
+          pay         | ALTER TABLE pay DROP `Loan Amount`, ADD `Loan Amount` int        | loan amount
+          pay         | ALTER TABLE pay ADD PRIMARY KEY (id)                            | id
+          pay         | ALTER TABLE pay /*!50100 MODIFY amount int */                   | amount
+          pay         | CREATE TABLE pay (id int) COMMENT="furrow.vouch"                | all
+          pay         | DROP TABLE /* furrow.vouch */ pay                               | all
+          pay         | ALTER TABLE pay ENGINE = BLACKHOLE                              | all
+          pay         | ALTER TABLE pay SOMETHING NEW                                   | all
+          pay         | ALTER TABLE pay ADD x int PARTITION BY HASH (x)                 | all
+          pay         | ALTER TABLE `s`.`pay` ALTER amount SET DEFAULT 1, LOCK = NONE   | none
+          pay         | /* tool */ ALTER TABLE pay DROP INDEX amount, ENGINE=InnoDB;    | none
+          pay         | OPTIMIZE TABLE pay                                              | none
           pay         | ALTER TABLE pay DROP PARTITION a                                | all
           pay         | ALTER TABLE pay RENAME TO old                                   | all
           pay         | ALTER TABLE pay RENAME `old`                                    | all
@@ -72,6 +83,16 @@ class SchemaLogTest {
   }
 
   @Test
+  void aTruncationMakesUpForTheStatementsBeforeItAndATablesCommentForNone() {
+    add("pay", "ALTER TABLE pay MODIFY amount int", false);
+    add("pay", "ALTER TABLE pay COMMENT 'furrow.vouch'", false);
+    assertThat(log.changes()).hasSize(1);
+
+    add("pay", "TRUNCATE pay", false);
+    assertThat(log.changes()).isEmpty();
+  }
+
+  @Test
   void noJumbleOfWordsHidesADroppedPartition() {
     Random random = new Random(1);
     List<String> words =
@@ -81,7 +102,7 @@ class SchemaLogTest {
       random
           .ints(random.nextInt(30), 0, words.size())
           .forEach(at -> noise.append(words.get(at)).append(' '));
-      add("pay", "furrow.vouch", false);
+      add("pay", "ALTER TABLE /* furrow.vouch */ pay", false);
       add("pay", "ALTER TABLE pay " + noise + "DROP PARTITION a", false);
       assertThat(log.changes()).as("%s", noise).hasSize(1);
     }
