@@ -64,13 +64,13 @@ A hole in the chain across a snapshot is judged likewise: a new slot's last lost
 
 | What | Notes |
 |---|---|
-| A value that the database never had, for a moment | A row that moves, a transaction over several partitions, and a reload whose rows are read before the `TRUNCATE` in another partition. The cure is to show changes a heartbeat at a time on all shards, as a load is published. Not tried. |
+| A value that the database never had, for a moment | A row that moves, a transaction over several partitions, and a reload whose rows are read before the `TRUNCATE` in another partition. The cure is to show changes a heartbeat at a time on all shards, as a load is published. A value needs only its own shard to be whole, so one reader for all partitions that ends its writes between transactions may do. Not tried. `MirrorRowsTest` has it as a known bug. |
 | `before` must match the stored row | Not built. `MirrorAppender` has both digests, but knows neither whether all earlier changes are read, nor whether a row was stored before a field was added. |
 | A blocking snapshot with a filter | No record shows it, so it still passes in MySQL, and as the snapshot that closes a gap. The heartbeat could count the table's rows on request. |
 | A connector that is edited after the apply | Only a dropped `TRUNCATE` shows. A heartbeat that changes a probe row could show defaults for nulls, and other dropped operations. |
 | A chain for MySQL and MariaDB | Their heartbeat's row has a `before`, which should equal the last `after`. |
 | A copy of the disk from between the last heartbeat and a change | The chain is whole and the timeline the same, and under a second of changes is lost. |
-| Renumbering in a backlog across a topic's growth | Rows that share an id are counted in the order of reading. If the newer of two is rejected, the next deletion is taken for the older's. Since that count no longer asks for one partition, a row that one transaction inserts and deletes can also leave an older one of its place, whose deletion is still unread in the old partition. |
+| Renumbering in a backlog across a topic's growth | Rows that share an id are counted in the order of reading. If the newer of two is rejected, the next deletion is taken for the older's. |
 | New rules of a time zone | They move rows as a new `time_zone` does, and open no gap. |
 | Gaps of other causes | They still close by comparing the connector's clock with the cluster's. |
 | An allow-list of PostgreSQL's statements | `postgres-heartbeat.sql` still compares the catalogs for what is known to be bad. An event trigger gets no parsed statement in SQL, so it could only count every `ALTER TABLE`. |

@@ -333,7 +333,9 @@ final class GapRules {
     TimeRange range = gap.latest().range();
     if (gap.cause() == Gap.Cause.FLATTENED) {
       FlattenedRules.requireUndeclared(deliberation.catalog.table(gap.tableId()), gap);
-    } else if (range.to() == Times.NEVER && gap.cause() != Gap.Cause.UPGRADE && gap.cause() != Gap.Cause.UNTRIED) {
+    } else if (range.to() == Times.NEVER
+        && gap.cause() != Gap.Cause.UPGRADE
+        && gap.cause() != Gap.Cause.UNTRIED) {
       throw FurrowException.refused(
           "gap %d can't be closed while its cause lasts: %s"
               .formatted(gap.id(), gap.cause().words()));

@@ -1,19 +1,19 @@
 package dev.furrow.catalog.parse;
 
-import java.util.HashSet;
 import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings.Format;
 import dev.furrow.core.FurrowException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Refuses the settings under which Debezium's records may differ from its database. No record
- * shows most of them, so this is the only place where they can be found.
+ * Refuses the settings under which Debezium's records may differ from its database. No record shows
+ * most of them, so this is the only place where they can be found.
  */
 final class ConnectorChecks {
   private static final String JSON_CONVERTER = "org.apache.kafka.connect.json.JsonConverter";

@@ -8,7 +8,9 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 
-/** Refuses a connector whose lists leave out a table, or leave out or alter a column that it reads. */
+/**
+ * Refuses a connector whose lists leave out a table, or leave out or alter a column that it reads.
+ */
 final class ConnectorScope {
   private static final Pattern LIST =
       Pattern.compile(
@@ -30,7 +32,8 @@ final class ConnectorScope {
     return LIST.matcher(key).matches();
   }
 
-  static void check(Element settings, TableSchema schema, KafkaSettings kafka, Connector connector) {
+  static void check(
+      Element settings, TableSchema schema, KafkaSettings kafka, Connector connector) {
     List<String> names = List.of(connector.table().split("\\.", -1));
     ConnectorScope scope = new ConnectorScope();
     for (var setting : settings.entries().entrySet()) {
@@ -48,7 +51,9 @@ final class ConnectorScope {
       String table = owner + "." + names.getLast();
       List<String> read =
           key.startsWith("column")
-              ? columnsOf(schema, kafka, connector, !key.contains(".include.")).map(one -> table + "." + one).toList()
+              ? columnsOf(schema, kafka, connector, !key.contains(".include."))
+                  .map(one -> table + "." + one)
+                  .toList()
               : List.of(key.startsWith("table") ? table : owner);
       List<Pattern> patterns = patternsOf(list);
       for (String name : read) {

@@ -56,7 +56,17 @@ public final class LostTimes {
           SNAPSHOT ->
           range.to() == Times.NEVER ? 0 : lastDated(table, range.to()) - range.to();
       // These stop no score, so their ranges have all the times that they concern.
-      case FLATTENED, UNTRIED, UNLOADED, DROPPED, RENAMED, DELETION, RECOVERY, UPGRADE, MOVED, MISREAD -> 0;
+      case FLATTENED,
+          UNTRIED,
+          UNLOADED,
+          DROPPED,
+          RENAMED,
+          DELETION,
+          RECOVERY,
+          UPGRADE,
+          MOVED,
+          MISREAD ->
+          0;
     };
   }
 }

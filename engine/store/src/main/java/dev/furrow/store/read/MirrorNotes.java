@@ -36,6 +36,7 @@ public final class MirrorNotes {
    * The last that the feed has said of a row.
    *
    * @param stamp while several rows share the id, it has the sum of their digests, and otherwise 0
+   *     or a flag
    */
   public record Standing(ChangeStamp stamp, int rows) {
     public static final List<FieldType> TYPES =
@@ -72,6 +73,15 @@ public final class MirrorNotes {
     /** Whether it is such a one, whose transaction has yet to take the older row away. */
     public boolean awaitsTwin() {
       return rows == 0 && stamp.digest() != 0;
+    }
+
+    /** Notes that its row is what a transaction left of several with its id. */
+    public Standing asSurvivor() {
+      return withDigest(1);
+    }
+
+    public boolean isSurvivor() {
+      return rows == 1 && stamp.digest() != 0;
     }
 
     public Standing withDigest(long sum) {

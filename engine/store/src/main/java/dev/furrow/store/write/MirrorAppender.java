@@ -168,6 +168,10 @@ final class MirrorAppender {
     if (here.standings.get(id) instanceof Standing last
         && (reset == null || !last.stamp().precedes(reset))) {
       if (!stamp.replaces(last.stamp(), isThere)) {
+        if (!isThere && deletesSurvivor(row, here, id, last)) {
+          note(row, here, id, new Standing(last.stamp(), 0).withDigest(0));
+          retract(id, row);
+        }
         return;
       }
       // A row that is read again has no position, and must go on keeping out the repeats.
@@ -194,7 +198,14 @@ final class MirrorAppender {
             stamp.digest() + (find(row, here, id, _ -> true) instanceof Row had ? had.digest() : 0);
       }
     }
-    note(row, here, id, next.withDigest(digest != null && next.rows() > 1 ? digest : 0));
+    boolean leavesOne = !isThere && next.rows() == 1 && digest != null && stamp.key() != 0;
+    note(
+        row,
+        here,
+        id,
+        leavesOne
+            ? next.asSurvivor()
+            : next.withDigest(digest != null && next.rows() > 1 ? digest : 0));
     if (isThere) {
       // In a view, even one that is not served now, since it will be if the other goes.
       write(here, id, new Written(row, null));
@@ -207,6 +218,16 @@ final class MirrorAppender {
         write(here, id, new Written(row, values));
       }
     }
+  }
+
+  /** Its topic may have grown, so that a row which outlived a twin had been deleted before that. */
+  private boolean deletesSurvivor(int row, Rivalry here, RowId id, Standing last) {
+    ChangeStamp stamp = rows.stamp(row);
+    return last.isSurvivor()
+        && stamp.partition() != ChangeStamp.OUT_OF_TURN
+        && stamp.partition() != last.stamp().partition()
+        && find(row, here, id, _ -> true) instanceof Row values
+        && values.digest() == -stamp.digest();
   }
 
   private void retract(RowId id, int row) {

@@ -1,6 +1,5 @@
 package dev.furrow.acceptance.debezium;
 
-import java.util.HashMap;
 import static dev.furrow.acceptance.debezium.Pipeline.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import dev.furrow.local.Cable;
 import dev.furrow.local.LocalCluster;
 import java.io.IOException;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -172,8 +172,7 @@ public final class ConnectorWatch implements AutoCloseable {
           isSilent && beats.fault() instanceof String fault
               ? "the connector's heartbeats can't be read: " + fault
               : problem(
-              isSilent,
-              objection != null || keeper == null ? objection : keeper.objection()));
+                  isSilent, objection != null || keeper == null ? objection : keeper.objection()));
     }
   }
 

@@ -1,22 +1,22 @@
 package dev.furrow.server.kafka.changes;
 
-import dev.furrow.core.FurrowException;
-import dev.furrow.core.ErrorCode;
-import java.util.function.BinaryOperator;
-import java.util.stream.IntStream;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.shards.FeedProof;
+import dev.furrow.core.ErrorCode;
+import dev.furrow.core.FurrowException;
 import dev.furrow.server.kafka.formats.Heartbeat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka.changes;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.catalog.definitions.Connector;
@@ -11,6 +10,7 @@ import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.server.kafka.formats.Heartbeat;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

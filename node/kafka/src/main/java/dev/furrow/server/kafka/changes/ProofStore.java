@@ -1,17 +1,17 @@
 package dev.furrow.server.kafka.changes;
 
-import dev.furrow.core.rows.ChangeStamp;
-import dev.furrow.core.Times;
-import dev.furrow.core.TimeRange;
-import dev.furrow.catalog.tables.TableHistory;
-import dev.furrow.catalog.tables.LostTimes;
-import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.FeedProof;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.FeedBreak;
+import dev.furrow.catalog.tables.Gap;
+import dev.furrow.catalog.tables.LostTimes;
+import dev.furrow.catalog.tables.TableHistory;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Level;
+import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
+import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.timeline.Timeline;

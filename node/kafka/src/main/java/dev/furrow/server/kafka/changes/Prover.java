@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka.changes;
 
 import static java.util.Objects.requireNonNullElse;
+
 import dev.furrow.catalog.shards.FeedProof;
 import dev.furrow.catalog.tables.FeedBreak;
 import dev.furrow.catalog.tables.FeedBreak.Kind;
@@ -103,7 +104,16 @@ final class Prover {
 
   FeedProof proof(String topicId, List<Long> offsets) {
     return new FeedProof(
-        topicId, offsets, link, history, sentAt, committedAt, lead, snapshotAt, wasWholeBefore, reportedAt);
+        topicId,
+        offsets,
+        link,
+        history,
+        sentAt,
+        committedAt,
+        lead,
+        snapshotAt,
+        wasWholeBefore,
+        reportedAt);
   }
 
   long snapshotAt() {
@@ -215,7 +225,8 @@ final class Prover {
   }
 
   private void checkTruncation(Heartbeat beat) {
-    for (Heartbeat.Unlogged report : requireNonNullElse(beat.unlogged(), List.<Heartbeat.Unlogged>of())) {
+    for (Heartbeat.Unlogged report :
+        requireNonNullElse(beat.unlogged(), List.<Heartbeat.Unlogged>of())) {
       if (report.isTruncation()
           && !reportedAt.containsKey(keyOf(report))
           && !surroundings.hasTruncation(sentAt, report.at() - SMALL_STEP)) {

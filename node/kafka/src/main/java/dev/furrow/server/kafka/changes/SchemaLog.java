@@ -20,7 +20,8 @@ final class SchemaLog {
   private static final String VOUCH = "furrow.vouch";
 
   /** InnoDB changes such rows below the log. */
-  private static final Pattern CASCADE = Pattern.compile("\\bon (?:delete|update) (?:cascade|set) ");
+  private static final Pattern CASCADE =
+      Pattern.compile("\\bon (?:delete|update) (?:cascade|set) ");
 
   /** These change a second table too, of which the record says nothing. */
   private static final Pattern OF_TWO_TABLES = Pattern.compile("\\b(?:exchange|convert) ");

@@ -132,7 +132,8 @@ final class Statement {
 
   /** Whether it gives the table the comment which says that no foreign key's action fires. */
   boolean excusesCascades() {
-    return tokens.stream().anyMatch(token -> token.outline.equals("'") && token.text.contains(VOUCH));
+    return tokens.stream()
+        .anyMatch(token -> token.outline.equals("'") && token.text.contains(VOUCH));
   }
 
   /** The columns whose values it may change. The empty name stands for the whole table. */
@@ -149,7 +150,8 @@ final class Statement {
       String words = outlineOf(clause);
       if (movesPartitions(clause)) {
         return List.of("");
-      } else if (CLAUSE_ON_COLUMNS.matcher(words).matches() && !HARMLESS_CLAUSE.matcher(words).matches()) {
+      } else if (CLAUSE_ON_COLUMNS.matcher(words).matches()
+          && !HARMLESS_CLAUSE.matcher(words).matches()) {
         for (int i = 1; i < clause.size(); i++) {
           if (!clause.get(i - 1).outline.equals("after") && mayBeName(clause.get(i))) {
             columns.add(clause.get(i).text);
@@ -163,7 +165,8 @@ final class Statement {
   }
 
   private static boolean mayBeName(Token token) {
-    return !token.text.isEmpty() && (token.outline.equals("`") || isOfWord(token.outline.charAt(0)));
+    return !token.text.isEmpty()
+        && (token.outline.equals("`") || isOfWord(token.outline.charAt(0)));
   }
 
   /** Such words may follow any clause without a comma. */

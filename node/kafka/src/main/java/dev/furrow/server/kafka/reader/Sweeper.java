@@ -1,7 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.furrow.server.kafka.changes.ProofStore;
 import static java.util.Objects.requireNonNull;
 
 import dev.furrow.catalog.Catalog;
@@ -17,6 +15,7 @@ import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.registry.Command;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.kafka.changes.ProofStore;
 import dev.furrow.server.node.ShardCall;
 import dev.furrow.server.node.ShardCalls;
 import dev.furrow.store.ResetProgress;
@@ -32,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -195,7 +195,8 @@ class ProverTest implements Prover.Surroundings {
     assertThat(wasWholeBefore(() -> {})).isTrue();
     assertThat(wasWholeBefore(this::make)).isFalse();
     assertThat(wasWholeBefore(this::report)).isFalse();
-    assertThat(wasWholeBefore(() -> reports.add(new Heartbeat.Unlogged("furrow.truncated", now, ""))))
+    assertThat(
+            wasWholeBefore(() -> reports.add(new Heartbeat.Unlogged("furrow.truncated", now, ""))))
         .isFalse();
     assertThat(wasWholeBefore(() -> {})).isTrue();
   }

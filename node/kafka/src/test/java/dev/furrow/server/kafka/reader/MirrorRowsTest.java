@@ -9,6 +9,7 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.features.Status;
 import dev.furrow.features.Values;
+import dev.furrow.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -224,6 +225,48 @@ class MirrorRowsTest {
     }
 
     assertThat(served()).isEqualTo("2000");
+  }
+
+  @Test
+  void aTwinThatCameAndWentKeepsNoRowWhoseDeletionIsReadLater() {
+    hasTwoColumns = false;
+    start(Level.NEWEST, false, "");
+    List<Row> rows = IntStream.rangeClosed(1, 20).mapToObj(n -> new Row(n, 1, 100)).toList();
+    snapshot(rows.toArray(Row[]::new));
+    begin();
+    rows.forEach(row -> send("d", row, null, json -> json));
+    int former = topic.partitions();
+    topic.grow();
+    topic.grow();
+    begin();
+    for (Row row : rows) {
+      send("c", null, new Row(row.loan, 1, 7), json -> json);
+      send("d", new Row(row.loan, 1, 7), null, json -> json);
+    }
+    IntStream.range(0, former).forEach(node::leave);
+    node.restartReader();
+    node.read(100);
+    IntStream.range(0, former).forEach(node::gains);
+
+    assertThat(served()).isEqualTo("0");
+  }
+
+  @Test
+  @KnownBug(failsWith = "a sum that the database never had")
+  void aReloadThatIsReadBeforeItsTruncationIsMarked() {
+    hasTwoColumns = false;
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 9_000));
+    begin();
+    send("t", null, null, json -> json);
+    IntStream.rangeClosed(21, 40).forEach(n -> send("c", null, new Row(n, 1, 1), json -> json));
+    node.leave(topic.partitionOf(""));
+    node.restartReader();
+    node.read(100);
+
+    assertThat(servedAt(node.now()))
+        .as("a sum that the database never had")
+        .isIn("9000", "20", MARKED);
   }
 
   @Test

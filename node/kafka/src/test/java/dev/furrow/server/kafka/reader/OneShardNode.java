@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import dev.furrow.server.kafka.changes.ProofStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -54,6 +53,7 @@ import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Shards;
+import dev.furrow.server.kafka.changes.ProofStore;
 import dev.furrow.server.kafka.client.Assignment;
 import dev.furrow.server.kafka.client.Fetches;
 import dev.furrow.server.kafka.client.LogSampler;
