@@ -672,6 +672,7 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1742](bugs/1742-archive-knew-of-a-later-state.md) | A cluster went back in time, or was founded again, although its archive knew better |
 | [1743](bugs/1743-rebuilt-primary-leaves-a-hole.md) | A rebuilt primary left a hole in the restore points |
 | [1744](bugs/1744-restore-carries-future-times.md) | A restore from before a leap of time carried future instants along |
+| [1745](bugs/1745-needless-waits-for-the-archive.md) | Scores and rollbacks waited for an archive that they did not need |
 | [1800](bugs/1800-summary-lacks-a-field.md) | A later view's `latest_per` or `newest` was scored on nulls |
 | [1801](bugs/1801-whole-months-miss-rejects.md) | Whole months were not marked for a reject in their first month |
 | [1802](bugs/1802-month-ago-by-utc.md) | Under `ago: 1mo`, a derived feature over a stored view had UTC's time |

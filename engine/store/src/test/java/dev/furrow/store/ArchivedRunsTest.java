@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedKeys;
+import dev.furrow.core.Erasure;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
@@ -13,6 +15,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
+import dev.furrow.store.engine.Reader;
 import dev.furrow.store.engine.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -122,6 +125,56 @@ class ArchivedRunsTest {
 
     assertThat(harness.store.hiddenRows(TABLE)).isEqualTo(3);
     assertThat(harness.store.archived().files()).as("the stream's and the load's").hasSize(2);
+  }
+
+  @Test
+  void aPatchLeavesNothingLackingForAMove() throws IOException {
+    shed();
+    harness.tick(Times.DAY);
+    publish(LoadState.Kind.PATCH, TimeRange.ALL, harness.now);
+
+    assertThat(harness.store.archived().lacking(TABLE, nothing)).isZero();
+    assertThat(harness.store.archived().lacking(TABLE, LocalNeed.EVERYTHING)).isPositive();
+  }
+
+  @Test
+  void aStrangerNeedsNoReplacedLoadWhileACutoffAwaitsItsPurge() {
+    long earlier = Harness.START - Times.DAY;
+    for (int load = 0; load < 2; load++) {
+      publish(LoadState.Kind.LOAD, new TimeRange(earlier - Times.DAY, earlier + 1), earlier);
+      age();
+    }
+    await().until(harness.storage::isIdle);
+    harness.store.archived().shed(_ -> nothingBefore(harness.now), archive);
+    harness.loads.cutOff(TABLE, harness.now, Harness.START + 1, /* keepsLatest= */ false);
+    harness.tick(1);
+    StoreReader reader = Reader.waiting();
+
+    archive.whileAway(
+        () -> {
+          for (int key : List.of(7, 7_000)) {
+            assertThat(reader.hasEvent(harness.store, TABLE, EntityKey.of(key), harness.sight()))
+                .isEqualTo(key == 7);
+          }
+        });
+  }
+
+  @Test
+  void anErasedKeyNeedsNoArchivedRowWhileACutoffAwaitsItsPurge() {
+    writeRun(harness.now);
+    await().until(harness.storage::isIdle);
+    harness.store.archived().shed(_ -> nothingBefore(harness.now), archive);
+    EntityKey key = EntityKey.of(7);
+    Erasure erasure = Erasure.of(1, "borrower", key, harness.now);
+    harness.loads.erased = ErasedKeys.NONE.plus(1, List.of(erasure)).of(List.of("borrower"));
+    harness.tick(1);
+    harness.loads.cutOff(TABLE, harness.now, Harness.START + 1, /* keepsLatest= */ false);
+    harness.tick(1);
+
+    archive.whileAway(
+        () ->
+            assertThat(Reader.waiting().hasEvent(harness.store, TABLE, key, harness.sight()))
+                .isFalse());
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.furrow.store;
 import static dev.furrow.core.Times.NEVER;
 
 import dev.furrow.core.Cutoff;
+import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -20,6 +21,13 @@ final class TestLoads implements Loads {
   private final Map<Integer, List<Cutoff>> cutoffs = new ConcurrentHashMap<>();
 
   volatile Level level = Level.NEWEST;
+
+  volatile ErasedRows erased = ErasedRows.NONE;
+
+  @Override
+  public ErasedRows erased(int tableId) {
+    return erased;
+  }
 
   @Override
   public Level level() {

@@ -99,7 +99,7 @@ public final class Archiver implements ArchivedRuns {
   public long lacking(int tableId, LocalNeed need) {
     Residence residence = residenceOf(store.tables.get(tableId), _ -> need);
     return residence.returning().stream().mapToLong(run -> run.info().bytes()).sum()
-        + (residence.hasOutdatedCarry() ? 1 : 0);
+        + (residence.lacksCarry() ? 1 : 0);
   }
 
   @Override

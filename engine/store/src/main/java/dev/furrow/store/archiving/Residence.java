@@ -15,6 +15,7 @@ import dev.furrow.store.table.LoadIndex;
 import dev.furrow.store.table.StoreTable;
 import dev.furrow.store.table.Visibility;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Says, for one table at one instant, which runs belong on the node's disk. */
@@ -95,12 +96,21 @@ final class Residence {
 
   /** Whether reads of the present may reach further back than the carried rows do. */
   boolean hasOutdatedCarry() {
+    return hasOutdatedCarry(this::mayUncover);
+  }
+
+  /** The same but for patches, which uncover a few entities' rows at most, so nothing waits. */
+  boolean lacksCarry() {
+    return hasOutdatedCarry(load -> load.ownsRange() && mayUncover(load));
+  }
+
+  private boolean hasOutdatedCarry(Predicate<LoadState> uncovers) {
     CarriedRows carried = table.carried();
     List<Run> covered = toCover(List.of());
     return !covered.isEmpty()
         && (covered.stream().anyMatch(run -> !carried.covers(run))
             || (need.carry() == LocalNeed.Carry.LATEST_ROW && need.readAt() < carried.readAt())
-            || Stream.of(loads.changedAfter(carried.madeAt())).anyMatch(this::mayUncover));
+            || Stream.of(loads.changedAfter(carried.madeAt())).anyMatch(uncovers));
   }
 
   /** A patch seldom retracts a latest row, and they may come by the hundred. */

@@ -2,6 +2,8 @@ package dev.furrow.store.read;
 
 import dev.furrow.core.Cutoff;
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.ErasedRows;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.Loads;
@@ -15,10 +17,12 @@ import dev.furrow.store.block.Part;
 import dev.furrow.store.segment.Run;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.StoreTable;
+import dev.furrow.store.table.Visibility;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +60,10 @@ public final class Expiry {
           ExpiryNotes gone = stored(table, entity, /* isView= */ false);
           long newest = events.newestTime(table, entity, gone.hide(sight));
           Sight then = gone.hide(Sight.at(cutoff.instant(), sight.loads()));
-          return newest != Times.BEGINNING
-              && cutoff.instant() <= sight.acceptedBy()
+          if (newest == Times.BEGINNING) {
+            return hasOnlyWithdrawnRows(table, entity, sight, /* isView= */ false);
+          }
+          return cutoff.instant() <= sight.acceptedBy()
               && events.newestTime(table, entity, then) == newest;
         },
         gone ->
@@ -105,7 +111,9 @@ public final class Expiry {
       Part[] notes = table.companion(Companion.EXPIRED).parts();
       List<Cutoff> unnoted = table.unnotedCutoffs();
       ExpiryNotes gone = stored(table, entity, isView);
-      if (!unnoted.stream().allMatch(isHarmless)) {
+      if (!unnoted.isEmpty()
+          && !isErasedThrough(unnoted.getLast(), table, entity, sight)
+          && !unnoted.stream().allMatch(isHarmless)) {
         List<BlockView> old = blocksIn(Times.BEGINNING, unnoted.getLast().before(), table, entity);
         gone = after(unnoted, table, entity, old, gone, sight.loads(), onLongWork);
       }
@@ -114,6 +122,42 @@ public final class Expiry {
         return answer;
       }
     }
+  }
+
+  /** The erasure would then take every note that the cutoffs up to this one give. */
+  private static boolean isErasedThrough(
+      Cutoff cutoff, StoreTable table, EntityKey entity, Sight sight) {
+    long erasedAt = table.erased().erasedAt(entity, sight.acceptedBy());
+    return ErasedRows.covers(erasedAt, cutoff.before() - 1, Times.NEVER);
+  }
+
+  /**
+   * Whether the unnoted cutoffs can have taken of an entity only rows of archived runs that were
+   * replaced or reverted before them, and still are. No note of those stands, so a key that the
+   * table lacks needs no search of them.
+   */
+  boolean hasOnlyWithdrawnRows(StoreTable table, EntityKey entity, Sight sight, boolean isView) {
+    List<Cutoff> unnoted = table.unnotedCutoffs();
+    if (unnoted.isEmpty() || sight.acceptedBy() < unnoted.getLast().instant()) {
+      return false;
+    }
+    List<Visibility> since =
+        Stream.concat(
+                unnoted.stream().map(cutoff -> Sight.at(cutoff.instant(), sight.loads())),
+                Stream.of(sight))
+            .map(then -> new Visibility().reset(table, then))
+            .toList();
+    Predicate<Run> isWithdrawn = run -> since.stream().noneMatch(then -> then.maySee(run));
+    long first = unnoted.getFirst().instant();
+    Predicate<LoadState> mayRevive =
+        load ->
+            (first < load.revertedAt() && load.revertedAt() <= sight.acceptedBy())
+                || load.isSimulated(sight.acceptedBy(), sight.importsBy());
+    return table.archivedRuns().stream().anyMatch(isWithdrawn)
+        && sight.loads().of(table.id()).stream().noneMatch(mayRevive)
+        && stored(table, entity, isView).isEmpty()
+        && blocksIn(Times.BEGINNING, unnoted.getLast().before(), table, entity, isWithdrawn)
+            .isEmpty();
   }
 
   /** What the copy's purges have noted. */
@@ -126,6 +170,11 @@ public final class Expiry {
   }
 
   private List<BlockView> blocksIn(long from, long time, StoreTable table, EntityKey entity) {
+    return blocksIn(from, time, table, entity, _ -> false);
+  }
+
+  private List<BlockView> blocksIn(
+      long from, long time, StoreTable table, EntityKey entity, Predicate<Run> isLeftOut) {
     List<Run> archived = new ArrayList<>();
     blocks.reset(table.dictionaries(), from, time);
     for (Part part : table.parts()) {
@@ -138,6 +187,7 @@ public final class Expiry {
         part.find(entity, blocks);
       }
     }
+    archived.removeIf(isLeftOut);
     table.carried().find(archived, entity, blocks);
     return found();
   }

@@ -255,7 +255,9 @@ public final class ValueFinder {
         onLongWork,
         cutoff ->
             restsOn != Times.BEGINNING
-                && rule.leaves(restsOn, cutoff, table, entity, sight.loads(), onLongWork),
+                ? rule.leaves(restsOn, cutoff, table, entity, sight.loads(), onLongWork)
+                : !hasMetDeletion
+                    && rule.hasOnlyWithdrawnRows(table, entity, sight, /* isView= */ true),
         gone -> {
           expired = gone;
           if (gone.isEmpty() || restsOn >= gone.rows().before()) {
