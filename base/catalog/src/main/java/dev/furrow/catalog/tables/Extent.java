@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,8 +119,9 @@ public final class Extent {
     answerable = byField.clone();
     if (stream == null && follows(Level.V0_7) && !loaded.gaps().isEmpty()) {
       Coverage excused = recordedHoles().minus(losses.refused()).plus(saidEmpty);
-      Map<Coverage, Coverage> marked = new IdentityHashMap<>();
-      Map<Coverage, Coverage> whole = table.isBatchSource() ? marked : new IdentityHashMap<>();
+      IdentityHashMap<Coverage, Coverage> marked = new IdentityHashMap<>();
+      IdentityHashMap<Coverage, Coverage> whole =
+          table.isBatchSource() ? marked : new IdentityHashMap<>();
       Arrays.setAll(
           answerable, i -> marked.computeIfAbsent(byField[i], own -> withHoles(own, excused)));
       Arrays.setAll(
