@@ -48,6 +48,18 @@ public final class KeyFields {
         .toArray();
   }
 
+  /** The indexes of the fields that could hold keys, and of which nobody has said whether so. */
+  public static List<Integer> undeclared(Catalog catalog, Table table) {
+    Set<String> types = new HashSet<>(catalog.erasures().entityTypes());
+    catalog.tables().forEach(each -> types.addAll(each.schema().keyColumns()));
+    List<Field> fields = table.schema().fields();
+    return IntStream.range(0, fields.size())
+        .filter(i -> fields.get(i).keyOf() == null && !types.contains(fields.get(i).name()))
+        .filter(i -> List.of(FieldType.STRING, FieldType.LONG).contains(fields.get(i).type()))
+        .boxed()
+        .toList();
+  }
+
   private static int indexOfId(Table table) {
     return table.schema().hasIds() ? KeyField.ID : KeyField.VIEW_ID;
   }
@@ -76,8 +88,8 @@ public final class KeyFields {
   }
 
   /**
-   * The entity types whose keys a table's records have besides its own: in such a field, or as
-   * another table of the same topic shows.
+   * The entity types of which a table's record may have a key besides that of its own entity. A key
+   * that any reader of the topic finds there counts, unless it is known to be that very one.
    */
   public static Set<String> otherTypesInRecords(Catalog catalog, Table table) {
     Set<String> types = new HashSet<>();
@@ -86,11 +98,19 @@ public final class KeyFields {
         among(reader, catalog.erasures().entityTypes())
             .forEach(field -> types.add(field.entityType()));
         reader.schema().keyColumns().stream()
-            .filter(type -> !table.schema().keyColumns().contains(type))
+            .filter(type -> !findOnlyTheSameKey(reader, table, type))
             .forEach(types::add);
       }
     }
     return types;
+  }
+
+  /** A database's change has the row twice, and may move it to another entity. */
+  private static boolean findOnlyTheSameKey(Table reader, Table table, String type) {
+    return !reader.isMirror()
+        && !table.isMirror()
+        && table.schema().keyColumns().contains(type)
+        && table.schema().stepsTo(type).equals(reader.schema().stepsTo(type));
   }
 
   private static boolean readSameTopic(Table one, Table other) {

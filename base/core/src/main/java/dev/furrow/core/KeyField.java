@@ -22,6 +22,9 @@ public record KeyField(int index, FieldType type, String entityType) {
    */
   public static final int VIEW_ID = -2;
 
+  /** As {@code key_of}, an owner's word that a field's values are no keys. */
+  public static final String NO_KEYS = "none";
+
   public boolean isId() {
     return index < 0;
   }

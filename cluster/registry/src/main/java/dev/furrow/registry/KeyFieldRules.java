@@ -1,5 +1,8 @@
 package dev.furrow.registry;
 
+import dev.furrow.core.KeyField;
+import dev.furrow.catalog.Change;
+import dev.furrow.catalog.Purges;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.Purge;
@@ -18,7 +21,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks {@code key_of}, and takes {@code purged} back where earlier purges did not look. */
 final class KeyFieldRules {
+  private static final String NEW_FIELD = "the next purge, since a field was declared such a key";
+
   private KeyFieldRules() {}
+
+  /** The purges of a catalog that has been given the declarations of another. */
+  static Purges purgesAfter(Catalog before, Catalog after) {
+    return reopened(after, LaterKeyFields.typesAdded(before, after), NEW_FIELD);
+  }
+
+  /** Gives a table the declarations that it had before a recovery, and changes nothing else. */
+  static void declareAgain(Deliberation deliberation, Table lost) {
+    Catalog before = deliberation.soFar();
+    Table table = LaterKeyFields.declared(before.table(lost.id()), lost, false, before);
+    deliberation.change(new Change.PutTable(table));
+    deliberation.change(new Change.PutPurges(purgesAfter(before, deliberation.soFar())));
+  }
 
   static void check(Deliberation deliberation, Definitions definitions, Catalog after) {
     List<String> problems = new ArrayList<>();
@@ -40,15 +58,15 @@ final class KeyFieldRules {
       }
     }
     Deliberation.failFor(ErrorCode.BAD_INPUT, "nothing was applied", problems);
-    reopen(deliberation, inStoredRows, "the next purge, since a field was declared such a key");
+    reopen(deliberation, inStoredRows, NEW_FIELD);
   }
 
   private static @Nullable String objection(Deliberation deliberation, Catalog after, Field field) {
     Set<String> types = ErasureRules.entityTypes(after);
     if (!deliberation.since(Level.V0_6)) {
       return "key_of needs `furrow upgrade finish` first";
-    } else if (!types.contains(field.keyOf())) {
-      return "key_of names no entity type; there are " + types;
+    } else if (!types.contains(field.keyOf()) && !KeyField.NO_KEYS.equals(field.keyOf())) {
+      return "key_of names no entity type; there are %s, or write `none`".formatted(types);
     }
     return types.contains(field.name()) && !field.name().equals(field.keyOf())
         ? "a field with the name of an entity type is a key of that type; give it another name"
@@ -57,7 +75,7 @@ final class KeyFieldRules {
 
   /**
    * Release 0.5.0 left keys in other entities' rows and decisions, and in rejects that did not
-   * spell them.
+   * spell them. Release 0.6.0 left some in a split's files, in rejects and in undeclared fields.
    */
   static void migrate(Deliberation deliberation) {
     Set<String> types = new HashSet<>();
@@ -78,18 +96,22 @@ final class KeyFieldRules {
   }
 
   private static void reopen(Deliberation deliberation, Set<String> types, String waitingFor) {
-    long through = deliberation.catalog.purges().latest().through();
+    var _ =
+        ErasureRules.movePurges(
+            deliberation, _ -> reopened(deliberation.catalog, types, waitingFor));
+  }
+
+  private static Purges reopened(Catalog catalog, Set<String> types, String waitingFor) {
+    long through = catalog.purges().latest().through();
     Set<Long> erasures =
         types.isEmpty()
             ? Set.of()
-            : deliberation.catalog.allErasures().stream()
+            : catalog.allErasures().stream()
                 .filter(one -> one.since() <= through && types.contains(one.entityType()))
                 .map(Erasure::at)
                 .collect(Collectors.toSet());
-    if (!erasures.isEmpty()) {
-      var _ =
-          ErasureRules.movePurges(
-              deliberation, all -> all.holding(new Purge.Hold(waitingFor, erasures)));
-    }
+    return erasures.isEmpty()
+        ? catalog.purges()
+        : catalog.purges().holding(new Purge.Hold(waitingFor, erasures));
   }
 }

@@ -35,7 +35,10 @@ import java.util.stream.Stream;
 public record LastingChanges(Catalog restored, long time, Catalog own, List<Catalog> served) {
   /** The restored catalog, with the changes that no restore undoes. */
   public Catalog applied() {
-    return restored.with(changes()).with(firstPosts());
+    Catalog amended = restored.with(changes());
+    return amended
+        .with(firstPosts(amended))
+        .with(List.of(new Change.PutPurges(KeyFieldRules.purgesAfter(restored, amended))));
   }
 
   public List<Change> changes() {
@@ -44,6 +47,7 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
     for (Catalog later : Stream.concat(Stream.of(own), served.stream()).toList()) {
       Catalog amended = restored.with(all);
       all.addAll(revocations(amended, later));
+      all.addAll(LaterKeyFields.changes(amended, later, later.equals(own)));
       if (hasNewReaders(later)) {
         all.addAll(restrictions(amended, later));
       }
@@ -68,13 +72,16 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
         "erasures", List.copyOf(catalog.allErasures()),
         "revocations", catalog.tokens().stream().filter(Token::active).collect(Collectors.toSet()),
         "fewer `readers`", catalog.readers().teams(),
+        "another `key_of`", LaterKeyFields.declarationsOf(catalog),
         "another `oidc`", Optional.ofNullable(catalog.signOn()));
   }
 
   /** Whether {@link #applied} reads what a change sets. Each of these stands without the others. */
   public static boolean restsOn(Change change) {
     return change instanceof Change.PutToken
-        || (change instanceof Change.PutTable(var table) && table.httpBesideKafka())
+        || (change instanceof Change.PutTable(var table)
+            && (table.httpBesideKafka()
+                || table.schema().fields().stream().anyMatch(field -> field.keyOf() != null)))
         || change instanceof Change.PutReaders
         || change instanceof Change.AddErasure
         || change instanceof Change.PutSignOn
@@ -83,8 +90,8 @@ public record LastingChanges(Catalog restored, long time, Catalog own, List<Cata
   }
 
   /** The restore then opens a gap in the Kafka tables that were posted rows only later. */
-  private List<Change> firstPosts() {
-    return restored.tables().stream()
+  private List<Change> firstPosts(Catalog amended) {
+    return amended.tables().stream()
         .filter(table -> table.kafka() != null && !table.takesHttpRows())
         .filter(
             table ->

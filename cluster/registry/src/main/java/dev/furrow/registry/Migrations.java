@@ -27,7 +27,8 @@ final class Migrations {
           new Step(Level.V0_6, MisreadRows::mark),
           new Step(Level.V0_6, KeyFieldRules::migrate),
           new Step(Level.V0_6, CalendarRules::giveStoredFeaturesZones),
-          new Step(Level.V0_6, FlattenedRules::markExisting));
+          new Step(Level.V0_6, FlattenedRules::markExisting),
+          new Step(Level.V0_7, KeyFieldRules::migrate));
 
   private Migrations() {}
 

@@ -32,6 +32,7 @@ final class RecoveryDoubt {
         case Change.AddAudit(var entry) when entry.action().equals(ErasureRules.ACTION) -> {}
         case Change.AddAudit(var entry) ->
             deliberation.audit(entry.action(), entry.subject(), "", reason);
+        case Change.PutTable(var lost) -> KeyFieldRules.declareAgain(deliberation, lost);
         default -> deliberation.change(change);
       }
     }

@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import org.jspecify.annotations.Nullable;
 import dev.furrow.core.ErasedKeys;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.KeyField;
@@ -100,6 +101,14 @@ public record NulledKeys(ErasedKeys keys, List<Noted> notes) {
       }
     }
     return false;
+  }
+
+  /** Whether a null in a field at a time may stand for this value, which is an erased key. */
+  public boolean mayHaveTaken(int field, long time, @Nullable Object value) {
+    return notes.stream()
+        .map(Noted::key)
+        .filter(note -> note.eventTime() == time && note.field().index() == field)
+        .anyMatch(note -> note.field().erasedAt(keys, value, Times.NEVER) != Times.BEGINNING);
   }
 
   /** As they concern a table's companions, whose notes have its ids and none of its fields. */

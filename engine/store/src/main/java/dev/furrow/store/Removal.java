@@ -14,6 +14,11 @@ public interface Removal {
   /** Null if the table loses nothing. The notes on a table's rows go by the same rule. */
   @Nullable Rule of(int tableId);
 
+  /** Whether a table's rows may have the erased keys of other entities. */
+  default boolean mayNameErased(int tableId) {
+    return false;
+  }
+
   /** What one table loses. */
   @FunctionalInterface
   interface Rule {

@@ -96,6 +96,15 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
   /** It reads the whole table, a page at a time. */
   KeySearch.Page search(KeySearch search, HashRange ofShard);
 
+  /** It reads the whole table. */
+  List<FieldSearch.Tally> search(FieldSearch search);
+
+  /**
+   * The greatest event time among the rows that were accepted or staged by an instant, visible or
+   * not, and at least that instant. It reads those that are dated later.
+   */
+  long newestDatedAhead(int tableId, long instant);
+
   /** Where a lane stands, or {@link LanePosition#NONE}. */
   LanePosition position(int tableId, int lane);
 

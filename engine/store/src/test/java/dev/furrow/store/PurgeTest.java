@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.core.HashRange;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -155,6 +156,41 @@ class PurgeTest {
     assertThat(files(harness.folder)).doesNotContain("erased-key", "only-its-own");
     harness.restart();
     archive.whileAway(() -> assertThat(texts(harness.store, OTHER)).containsExactly("shared-text"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChildLosesItsSiblingsRowsIfTheyMayNameAnErasedKey(boolean mayName) throws IOException {
+    harness.tick(20 * Times.DAY);
+    harness.flush();
+    harness.store.compact().join();
+    need =
+        new LocalNeed(
+            harness.now, Times.BEGINNING, harness.now, LocalNeed.Carry.NEWEST_EVENT, harness.now);
+    harness.store.archived().shed(_ -> need, archive);
+    harness.save();
+    var own = new HashRange(OTHER.hash(), OTHER.hash());
+    Removal removal =
+        new Removal() {
+          @Override
+          public Rule of(int tableId) {
+            return null;
+          }
+
+          @Override
+          public boolean mayNameErased(int tableId) {
+            return mayName;
+          }
+        };
+
+    Path childsFolder = folder.resolve("child");
+    try (ShardStore child =
+        harness.fork(childsFolder, new Heritage(own, Heritage.Birth.LOWER_HALF, () -> 0))) {
+      child.purge(new PurgeOrder(harness.now, removal, Map.of(), _ -> need, archive, () -> {}));
+
+      assertThat(files(childsFolder, ".dict").contains("only-its-own")).isEqualTo(!mayName);
+      assertThat(texts(child, OTHER)).containsExactly("shared-text");
+    }
   }
 
   private void purge(ShardStore store, ArchivedRuns.Custodian custodian) {

@@ -1,5 +1,6 @@
 package dev.furrow.server;
 
+import dev.furrow.server.purge.LateBounds;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.backup.ArchiveSeeds;
 import dev.furrow.backup.FolderSeeds;
@@ -458,6 +459,7 @@ final class Node implements AutoCloseable {
         new GapRoutes(
             timeline, changes, propagation, new RecoveryConfirmation(timeline, archive)::command));
     serve(new ErasureRoutes(timeline, calls, changes, propagation, annex));
+    own(new LateBounds(timeline, calls));
     new GapGauges(timeline, metrics);
     return kafka;
   }

@@ -87,6 +87,10 @@ class NamedKeysTest {
 
       CLUSTER.cli().text("upgrade", "finish");
       assertThat(state()).as("after the upgrade").isEqualTo("erased");
+      eraser.nightly();
+      assertThat(client.get("/v1/erasures").at("/erasures/0/waiting_for").asString())
+          .contains("payer of sales");
+      owner.apply(DEFINITIONS.replace("PAYER", "{type: string, key_of: none}"));
       awaitPurged(eraser);
 
       assertThat(history().findValuesAsString("borrower")).doesNotContain("annq7x").contains("bob");
@@ -133,11 +137,32 @@ class NamedKeysTest {
       assertThat(history().toString()).doesNotContain("annq7x");
       assertThat(StoredFiles.withAny(List.of("annq7x"), CLUSTER)).isEmpty();
 
+      assertAPartMayBeStagedAgainAfterAnErasure(eraser);
+
       owner.apply(declared.replace("key_of: borrower", "key_of: shop"));
       assertThatThrownBy(() -> read("payers", before)).hasMessageContaining("erased");
       assertThat(read("payers", null).toString()).contains("\"value\":1", "\"degraded\":true");
       assertThat(read("total", null).toString()).doesNotContain("degraded\":true");
     }
+  }
+
+  private void assertAPartMayBeStagedAgainAfterAnErasure(Eraser eraser) {
+    Map<String, Object> sale =
+        new HashMap<>(Map.of("shop", 9, "id", 1, "at", YESTERDAY, "borrower", "bob", "amount", 1));
+    sale.put("payer", "carlq7x");
+    Load repeated = client.begin(LoadRequest.patch("sales"));
+    Load contradicted = client.begin(LoadRequest.patch("sales"));
+    repeated.stage(Body.json(List.of(sale)));
+    contradicted.stage(Body.json(List.of(sale)));
+    eraser.erase("carlq7x");
+    repeated.stage(Body.json(List.of(sale)));
+    sale.put("amount", 2);
+    contradicted.stage(Body.json(List.of(sale)));
+
+    Map<String, Object> one = Map.of("rows", 1);
+    assertThatThrownBy(() -> client.post("/v1/loads/" + contradicted.id() + "/publish", one))
+        .hasMessageContaining("differ from another");
+    client.post("/v1/loads/" + repeated.id() + "/publish", one);
   }
 
   private static void assertAnErasedNumberTakesOnlyItsOwnRow(String row) throws IOException {

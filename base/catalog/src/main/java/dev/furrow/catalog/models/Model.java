@@ -83,6 +83,15 @@ public final class Model {
     return held;
   }
 
+  /** Refuses a call for which this move of an alias is in force, if it took the holder away. */
+  public void requireNoWithdrawal(String alias, AliasMove move) {
+    if (move.kind() == AliasMove.Kind.WITHDRAW) {
+      throw FurrowException.refused(
+          "the alias %s of %s was withdrawn at %s; see `furrow model history`"
+              .formatted(alias, name(), Times.format(move.acceptedAt())));
+    }
+  }
+
   /** Withdrawn ones too. */
   public Map<String, Alias> allAliases() {
     return aliases;

@@ -1,5 +1,7 @@
 package dev.furrow.core.rows;
 
+import java.util.function.LongPredicate;
+import java.util.function.Consumer;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
@@ -33,14 +35,7 @@ public record NulledOnArrival(ShardWrite notes, ShardWrite rest) {
       }
       notes = notes == null ? RowBatch.builder(NulledKey.SCHEMA) : notes;
       for (int row = named.nextSetBit(0); row >= 0; row = named.nextSetBit(row + 1)) {
-        long time = rows.eventTime(row);
-        // A note would keep the key of a row that goes with its own entity.
-        if (!ErasedRows.covers(erased.erasedAt(rows.entity(row), Times.NEVER), time, Times.NEVER)) {
-          var note =
-              new NulledKey(
-                  write.tableId(), field, time, Times.BEGINNING, Times.BEGINNING, Times.NEVER);
-          notes.add(note.toRow(rows.entity(row)));
-        }
+        note(notes, write.tableId(), field, rows.entity(row), rows.eventTime(row), erased);
       }
       rows =
           field.isId()
@@ -52,6 +47,65 @@ public record NulledOnArrival(ShardWrite notes, ShardWrite rest) {
         : new NulledOnArrival(
             ShardWrite.streamed(TableSchema.NULLED_KEYS_ID, notes.build(), List.of()),
             write.with(new ErasedChanges(rows, write.sealedChanges())));
+  }
+
+  /**
+   * Does the same for a row that is dated after an erasure, but was sent before it. A shard can't
+   * tell that, so whoever read the record must. Returns false if the whole row goes.
+   *
+   * @param cameBefore whether the record was sent before the erasure at an instant
+   * @param store returns once the notes are stored
+   */
+  public static boolean siftDatedAhead(
+      Row row,
+      int tableId,
+      List<KeyField> fields,
+      ErasedRows erased,
+      LongPredicate cameBefore,
+      Consumer<ShardWrite> store) {
+    if (fields.isEmpty() || !cameBefore.test(erased.keys().newestAt())) {
+      return true;
+    }
+    boolean stays = true;
+    for (KeyField field : fields) {
+      long erasedAt = field.erasedAt(erased.keys(), valueOf(row, field), Times.NEVER);
+      if (erasedAt != Times.BEGINNING && row.eventTime > erasedAt && cameBefore.test(erasedAt)) {
+        RowBatch.Builder notes = RowBatch.builder(NulledKey.SCHEMA);
+        note(notes, tableId, field, row.entityKey(), row.eventTime, erased);
+        store.accept(ShardWrite.streamed(TableSchema.NULLED_KEYS_ID, notes.build(), List.of()));
+        if (field.isId()) {
+          stays = false;
+        } else {
+          row.present[field.index()] = false;
+        }
+      }
+    }
+    return stays;
+  }
+
+  private static @Nullable Object valueOf(Row row, KeyField field) {
+    if (field.isId()) {
+      return field.index() == KeyField.ID || row.stamp != null ? row.idText() : null;
+    }
+    int index = field.index();
+    if (index >= row.present.length || !row.present[index]) {
+      return null;
+    }
+    return field.type().numeric() ? row.values[index] : row.texts[index].toString();
+  }
+
+  private static void note(
+      RowBatch.Builder notes,
+      int tableId,
+      KeyField field,
+      EntityKey entity,
+      long time,
+      ErasedRows erased) {
+    // A note would keep the key of a row that goes with its own entity.
+    if (!ErasedRows.covers(erased.erasedAt(entity, Times.NEVER), time, Times.NEVER)) {
+      var note = new NulledKey(tableId, field, time, Times.BEGINNING, Times.BEGINNING, Times.NEVER);
+      notes.add(note.toRow(entity));
+    }
   }
 
   /** A load is published only with as many identities as were sent, so it gets retractions. */

@@ -1,5 +1,8 @@
 package dev.furrow.store.engine;
 
+import dev.furrow.store.purge.DatedAhead;
+import dev.furrow.store.purge.FieldSearcher;
+import dev.furrow.store.FieldSearch;
 import dev.furrow.archive.ArchiveException;
 import dev.furrow.core.Cutoff;
 import dev.furrow.core.EntityKey;
@@ -442,6 +445,18 @@ public final class FolderStore implements ShardStore {
   }
 
   @Override
+  public List<FieldSearch.Tally> search(FieldSearch search) {
+    requireReadable(search.erasedBy());
+    return new FieldSearcher(tables.get(search.tableId()), search, health).tallies();
+  }
+
+  @Override
+  public long newestDatedAhead(int tableId, long instant) {
+    requireReadable(instant);
+    return DatedAhead.newest(tables.get(tableId), instant, health);
+  }
+
+  @Override
   public List<Note> notes(int tableId, EntityKey entity, TimeRange range, Sight sight) {
     return new LongReads(tableAt(tableId, sight), health).notes(entity, range, sight.acceptedBy());
   }
@@ -499,7 +514,7 @@ public final class FolderStore implements ShardStore {
             .findAny()
             .orElseThrow(
                 () -> FurrowException.notFound("there is no load " + loadId + " of this table"));
-    return new LongReads(table, health).compare(load, before, streamed);
+    return new LongReads(table, health).compare(load, before, streamed, (entity, times) -> nulledKeys(tableId, entity, times));
   }
 
   @Override

@@ -118,10 +118,18 @@ public final class Purger {
     for (StoreTable table : tables.all()) {
       int owner = table.ownerId();
       Removal.Rule rule = owner < 0 ? null : order.removal().of(owner);
-      if (noted.get(owner) instanceof LongSet hashes
-          && (table.id() == owner
+      boolean hasKeys =
+          table.id() == owner
               || (Companion.of(table.id()) instanceof Companion kind
-                  && Companion.WITH_IDS.contains(kind)))) {
+                  && Companion.WITH_IDS.contains(kind));
+      if (hasKeys && order.removal().mayNameErased(owner)) {
+        var siblings = new SiblingRule(tables.get(owner).hashes());
+        Sieve sieve = new Sieve(siblings, order.instant(), table.dictionaries(), health);
+        if (!siblings.hashes().isEmpty()) {
+          remove(table, sieve, order.needs(), order.custodian());
+        }
+      }
+      if (hasKeys && noted.get(owner) instanceof LongSet hashes) {
         rule = new NullingRule(rule, tables.get(owner), table.id() != owner, due, hashes);
       }
       if (rule != null) {

@@ -1,5 +1,9 @@
 package dev.furrow.store.read;
 
+import dev.furrow.store.NulledKeys;
+import dev.furrow.core.EntityKey;
+import java.util.function.BiFunction;
+import java.util.Objects;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.Provenance;
@@ -34,6 +38,7 @@ final class LoadComparer {
   private final EntityWalk walk;
   private final Versions versions;
   private final Visibility visibility;
+  private final BiFunction<EntityKey, TimeRange, NulledKeys> nulledKeys;
   private final FieldTally[] fields;
   private final LongSet hiddenPatches = new LongAVLTreeSet();
 
@@ -65,7 +70,9 @@ final class LoadComparer {
       TimeRange streamedTimes,
       EntityWalk walk,
       Versions versions,
-      Visibility visibility) {
+      Visibility visibility,
+      BiFunction<EntityKey, TimeRange, NulledKeys> nulledKeys) {
+    this.nulledKeys = nulledKeys;
     this.load = load;
     this.streamedTimes = streamedTimes;
     this.walk = walk;
@@ -159,8 +166,26 @@ final class LoadComparer {
       corrections++;
     } else {
       duplicates++;
-      conflictingDuplicates += replaced.equals(content) ? 0 : 1;
+      conflictingDuplicates += replaced.equals(content) || differInErasedKeys(replaced, content) ? 0 : 1;
     }
+  }
+
+  /** Whether they were sent alike, and only one of them has lost its erased keys. */
+  private boolean differInErasedKeys(List<@Nullable Object> one, List<@Nullable Object> other) {
+    long time = versions.time();
+    NulledKeys nulled =
+        nulledKeys.apply(EntityWalk.toEntity(walk.key()), new TimeRange(time, time + 1));
+    for (int i = 0; i < one.size(); i++) {
+      Object first = one.get(i);
+      Object second = other.get(i);
+      // The first item is no field, and is never null.
+      if (!Objects.equals(first, second)
+          && !((first == null || second == null)
+              && nulled.mayHaveTaken(i - 1, time, first == null ? second : first))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private long rank(int row) {

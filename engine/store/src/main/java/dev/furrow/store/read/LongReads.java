@@ -1,5 +1,6 @@
 package dev.furrow.store.read;
 
+import java.util.function.BiFunction;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
@@ -393,7 +394,7 @@ public final class LongReads {
     }
   }
 
-  public LoadComparison compare(LoadState load, Sight before, TimeRange streamed) {
+  public LoadComparison compare(LoadState load, Sight before, TimeRange streamed, BiFunction<EntityKey, TimeRange, NulledKeys> nulledKeys) {
     Visibility visibility = new Visibility().reset(table, before);
     TimeRange range = load.ownsRange() ? load.range() : stagedRange(load.id());
     Predicate<Part> wanted =
@@ -404,7 +405,7 @@ public final class LongReads {
       EntityWalk walk =
           new EntityWalk(pinned.parts(), table.dictionaries(), range).within(table.hashes());
       Versions versions = versions(walk.blocks(), pinned, before, range);
-      LoadComparer comparer = new LoadComparer(load, streamed, walk, versions, visibility);
+      LoadComparer comparer = new LoadComparer(load, streamed, walk, versions, visibility, nulledKeys);
       boolean isCounted =
           load.sealedAt() <= before.acceptedBy()
               && table.hashes().equals(HashRange.ALL)

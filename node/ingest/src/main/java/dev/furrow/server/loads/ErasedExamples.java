@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** What a purge does about the examples in loads' {@link Reports}. */
 public final class ErasedExamples {
@@ -68,14 +67,22 @@ public final class ErasedExamples {
   static boolean namesErased(
       String field, LoadReport.Example example, Load load, Catalog catalog, long erasedBy) {
     int index = catalog.table(load.tableId()).schema().indexOf(field);
+    // Nothing says when the row that the load replaced was stored, so it may have been at any time.
+    long replacedCame =
+        catalog.cluster().follows(Level.V0_7, erasedBy) ? Times.BEGINNING : load.begunAt();
     return KeyFields.of(catalog, load.tableId()).stream()
         .filter(key -> key.index() == index)
         .map(key -> new KeyField(index, FieldType.STRING, key.entityType()))
-        .flatMap(
+        .anyMatch(
             asText ->
-                Stream.of(example.before(), example.after())
-                    .map(value -> asText.erasedAt(catalog.erasures(), value, erasedBy)))
-        .anyMatch(at -> ErasedRows.covers(at, example.eventTime(), load.begunAt()));
+                ErasedRows.covers(
+                        asText.erasedAt(catalog.erasures(), example.before(), erasedBy),
+                        example.eventTime(),
+                        replacedCame)
+                    || ErasedRows.covers(
+                        asText.erasedAt(catalog.erasures(), example.after(), erasedBy),
+                        example.eventTime(),
+                        load.begunAt()));
   }
 
   static EntityKey entityOf(LoadReport.Example example) {

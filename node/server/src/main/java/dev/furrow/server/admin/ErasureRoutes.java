@@ -106,7 +106,7 @@ public final class ErasureRoutes implements RouteGroup {
           .result(Result.Done.class)
           .acceptedAt();
     } catch (FurrowException _) {
-      return erasedAt; // The erasure stands, and marks all that max_future allows.
+      return erasedAt; // The erasure stands, and LateBounds tries again.
     }
   }
 

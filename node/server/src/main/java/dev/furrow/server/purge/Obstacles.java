@@ -31,12 +31,14 @@ public final class Obstacles {
 
   private final Timeline timeline;
   private final Annex annex;
+  private final UndeclaredKeys undeclared;
   private final ShardCall<Long, Long[]> inRejects;
   private final ShardCall<Purge, Boolean> inLateRejects;
 
   public Obstacles(Timeline timeline, ShardCalls calls, Annex annex) {
     this.timeline = timeline;
     this.annex = annex;
+    undeclared = new UndeclaredKeys(timeline, calls);
     inRejects =
         calls.json(
             "erased-rejects",
@@ -64,9 +66,20 @@ public final class Obstacles {
   }
 
   /**
+   * For a purge that is to begin.
+   *
    * @param areSettled whether every node had stored its decisions, after {@code through}
    */
   Purge survey(long through, boolean areSettled) {
+    return survey(through, areSettled, undeclared.search(through));
+  }
+
+  /** The same, quickly, to tell whether the last purge is worth repeating. */
+  Purge surveyAgain(long through, boolean areSettled) {
+    return survey(through, areSettled, undeclared.recall());
+  }
+
+  private Purge survey(long through, boolean areSettled, Map<String, Set<Long>> inFields) {
     Catalog catalog = timeline.currentCatalog();
     long instant = Futures.await(timeline.barrier()); // so no load has ended after it unseen
     Set<Erasure> unfinished =
@@ -111,6 +124,7 @@ public final class Obstacles {
           "a release that can purge it from a gate result from before 0.5.0",
           one -> inEvidence.contains(one.place()));
     }
+    inFields.forEach((awaited, times) -> obstacles.put(awaited, ofKeysErasedAt(times)));
     List<Purge.Hold> holds = new ArrayList<>();
     obstacles.forEach(
         (name, holdsUp) ->

@@ -175,7 +175,7 @@ public final class PurgeCoordinator implements AutoCloseable {
   }
 
   private Purge survey(long through) {
-    return obstacles.survey(through, nodes.askAll(Ask.SETTLE, through).isEmpty());
+    return obstacles.surveyAgain(through, nodes.askAll(Ask.SETTLE, through).isEmpty());
   }
 
   /** A survey whose instant follows the notes of the keys in other entities' rows. */
@@ -273,9 +273,12 @@ public final class PurgeCoordinator implements AutoCloseable {
                 .formatted(Times.format(purge.leftNodesAt() + Times.of(window(catalog))));
       }
     }
-    return purges.latest().holdOn(erasure) instanceof Purge.Hold hold
-        ? hold.waitingFor()
-        : "the next purge";
+    List<String> holds =
+        purges.latest().holds().stream()
+            .filter(hold -> hold.erasures().contains(erasure.at()))
+            .map(Purge.Hold::waitingFor)
+            .toList();
+    return holds.isEmpty() ? "the next purge" : String.join("; and ", holds);
   }
 
   private long ageOfOldest(Predicate<Erasure> wanted) {

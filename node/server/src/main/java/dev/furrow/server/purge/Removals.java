@@ -1,5 +1,6 @@
 package dev.furrow.server.purge;
 
+import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.tables.Table;
@@ -98,6 +99,11 @@ final class Removals implements Removal {
       case TableSchema.LOAD_EXAMPLES_ID -> ErasedExamples.rule(catalog, purge);
       default -> catalog.findTable(tableId) instanceof Table table ? ofTable(table) : null;
     };
+  }
+
+  @Override
+  public boolean mayNameErased(int tableId) {
+    return KeyFields.everIn(catalog, tableId).length > 0;
   }
 
   private Rule ofDecisions() {

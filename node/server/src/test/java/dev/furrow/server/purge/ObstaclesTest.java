@@ -1,5 +1,9 @@
 package dev.furrow.server.purge;
 
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,6 +82,12 @@ import org.junit.jupiter.api.io.TempDir;
 class ObstaclesTest {
   private static final long START = Times.parse("2027-01-01T00:00:00Z");
 
+  private static final String SALES =
+      """
+      sources:
+        - {name: taps, team: t, entity: borrower, id: i, time: t, watermark: caught_up, complete_from: 2020-01-01T00:00:00Z}
+        - {name: sales, team: t, entity: shop, id: i, time: t, feed: batch, fields: {payer: %s}}""";
+
   private final Registry registry = new Registry();
   @AutoClose private final Workers workers = new Workers();
   private final Deque<ShardWrite> duringTheSurvey = new ArrayDeque<>();
@@ -135,6 +145,115 @@ class ObstaclesTest {
       purgeAndRemoveRows(store);
       assertThat(awaited()).isNull();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "string, cust-4711, 0, true",
+    "long, 48151623, 20000, true",
+    "string, 481516, 0, true",
+    "long, 481516, 20000, false",
+    "string, 481516, 20000, false",
+    "long, 4711, 0, false",
+    "string, bob, 0, false",
+  })
+  void aKeyInAnUndeclaredFieldHoldsItUpUnlessThatMayWellBeChance(
+      String type, String key, int otherValues, boolean isHeld, @TempDir Path folder) {
+    defineSales(type);
+    try (Storage storage = new Storage(16 << 20, 1, SegmentHook.NONE);
+        ShardStore store = storage.open(folder, followingTheRegistry(), _ -> {})) {
+      RowBatch.Builder rows = RowBatch.builder(registry.catalog().table("sales").schema());
+      for (int id = 0; id <= otherValues; id++) {
+        String value = id == 0 ? key : Integer.toString(100_000 + id);
+        Row row = new Row(1).entity(EntityKey.of(1)).time(START).id(id);
+        rows.add(type.equals("long") ? row.set(0, Long.parseLong(value)) : row.setString(0, value));
+      }
+      write(store, sales(rows));
+      erase(EntityKey.of(key));
+
+      purgeAndRemoveRows(store);
+
+      if (isHeld) {
+        assertThat(awaited()).contains("payer of sales");
+        Obstacles obstacles = obstaclesOf(onlyNode(store));
+        long through = registry.catalog().purges().latest().through();
+        assertThat(obstacles.surveyAgain(through, true).holds()).hasSize(1);
+        apply(SALES.formatted("{type: %s, key_of: none}".formatted(type)));
+        assertThat(obstacles.surveyAgain(through, true).holds()).isEmpty();
+        purgeAndRemoveRows(store);
+      }
+      assertThat(awaited()).isNull();
+    }
+  }
+
+  @Test
+  void aRowFromAfterTheErasureHoldsNothingUp(@TempDir Path folder) {
+    defineSales("string");
+    erase(EntityKey.of("cust-4711"));
+    try (Storage storage = new Storage(1 << 20, 1, SegmentHook.NONE);
+        ShardStore store = storage.open(folder, followingTheRegistry(), _ -> {})) {
+      Row later = new Row(1).entity(EntityKey.of(1)).time(registry.time() + 1).id(1);
+      RowBatch.Builder rows = RowBatch.builder(registry.catalog().table("sales").schema());
+      write(store, sales(rows.add(later.setString(0, "cust-4711"))));
+
+      purgeAndRemoveRows(store);
+
+      assertThat(awaited()).isNull();
+    }
+  }
+
+  @Test
+  void theLeaderBoundsAnErasureWhoseShardsDidNotAnswerItsCall(@TempDir Path folder) {
+    defineSales("string");
+    TableSchema taps = registry.catalog().table("taps").schema();
+    try (Storage storage = new Storage(1 << 20, 1, SegmentHook.NONE);
+        ShardStore store = storage.open(folder, Loads.NONE, _ -> {})) {
+      for (long ahead : List.of(5 * Times.MINUTE, 50 * Times.MINUTE)) {
+        Row row = new Row(0).entity(EntityKey.of(4711)).time(START + ahead).id(1);
+        write(store, ShardWrite.streamed(taps.id(), RowBatch.builder(taps).add(row).build(), List.of()));
+        if (registry.catalog().allErasures().isEmpty()) {
+          erase(4711);
+        }
+      }
+      assertThat(marksThrough()).isGreaterThan(START + 50 * Times.MINUTE);
+      registry.apply(
+          new Proposal(START + Times.MINUTE, Actor.CLUSTER, null, new Command.Tick(List.of()), level));
+
+      InvocationHandler node = onlyNode(store);
+      InvocationHandler leader =
+          (proxy, method, arguments) ->
+              method.getName().equals("isLeader") ? true : node.invoke(proxy, method, arguments);
+      try (var _ = new LateBounds(stub(Timeline.class, leader), callsOf(node))) {
+        await().atMost(Duration.ofMinutes(1)).until(() -> marksThrough() == START + 5 * Times.MINUTE);
+      }
+    }
+  }
+
+  private long marksThrough() {
+    return registry.catalog().allErasures().getLast().through(Times.NEVER);
+  }
+
+  private void defineSales(String payer) {
+    level = Level.V0_7;
+    List<NodeRecord> founders = List.of(new NodeRecord("a", "localhost", 1, "a", false));
+    submit(new Command.CreateCluster("test", 1, 1, founders, "0".repeat(64)));
+    apply(SALES.formatted(payer));
+  }
+
+  private void apply(String yaml) {
+    submit(
+        new Command.Apply(DefinitionParser.parse(List.of(new SourceFile("t.yaml", yaml))), null));
+  }
+
+  private ShardWrite sales(RowBatch.Builder rows) {
+    return ShardWrite.streamed(registry.catalog().table("sales").id(), rows.build(), List.of());
+  }
+
+  private Loads followingTheRegistry() {
+    return Loads.withRemovals(
+        id -> registry.catalog().loadStates(id),
+        id -> registry.catalog().erased(id),
+        Loads.NONE::cutoffs);
   }
 
   @Test
@@ -391,8 +510,11 @@ class ObstaclesTest {
   }
 
   private void erase(long key) {
-    submit(
-        Command.Erase.of(registry.catalog().cluster(), "borrower", EntityKey.of(key), "asked", 0));
+    erase(EntityKey.of(key));
+  }
+
+  private void erase(EntityKey key) {
+    submit(Command.Erase.of(registry.catalog().cluster(), "borrower", key, "asked", 0));
   }
 
   private Purge survey(ShardStore store) {

@@ -368,6 +368,9 @@ public final class InferenceRoutes implements RouteGroup {
   /** The champion, or else an alias that the path's version held at that instant. */
   private static String aliasOf(Request request, Model model, long asOf) {
     String version = request.parameters().get("version");
+    if (version == null && model.alias(Alias.CHAMPION).moveAt(asOf) instanceof AliasMove move) {
+      model.requireNoWithdrawal(Alias.CHAMPION, move);
+    }
     return model.allAliases().entrySet().stream()
         .filter(alias -> alias.getValue().versionAt(asOf) != Alias.NONE)
         .filter(

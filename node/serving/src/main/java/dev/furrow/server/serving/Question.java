@@ -100,11 +100,7 @@ public record Question(
           "no version of %s held the alias %s at %s; promote one"
               .formatted(model, request.alias(), Times.format(asOf)));
     }
-    if (move.kind() == AliasMove.Kind.WITHDRAW) {
-      throw FurrowException.refused(
-          "the alias %s of %s was withdrawn at %s; see `furrow model history`"
-              .formatted(request.alias(), model, Times.format(move.acceptedAt())));
-    }
+    named.requireNoWithdrawal(request.alias(), move);
     return named.version(move.versionFor(request.entity()));
   }
 

@@ -382,6 +382,7 @@ class GovernanceTest extends ModelFixture {
     assertThat(cli.refusal("withdraw", "tried")).contains("--alias");
     assertThat(cli.text("withdraw", "tried", "--alias", "champion")).contains("is now withdrawn");
     assertFails(ErrorCode.REFUSED, "withdrawn", () -> scoreTried(1));
+    assertThatThrownBy(() -> versions(Map.of())).hasMessageContaining("withdrawn");
     assertThat(cli.json("model", "show", "tried").get("aliases")).isEmpty();
 
     assertThat(versions(Map.of("as_of", ofCanary.get("as_of")))).isEqualTo(picked);

@@ -373,6 +373,9 @@ final class Cursor implements AutoCloseable {
       writtenFrom = Math.max(writtenFrom, erasure.at() + 1);
       readAt = Math.max(now, erasure.at() + 1);
     }
+    if (!context.destination().siftKeys(row, record, feed)) {
+      return false;
+    }
     if (isMirror) {
       // It serves only to tell whether an erasure has overtaken the row.
       row.provenance(

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.reader;
 
+import dev.furrow.core.rows.Row;
 import dev.furrow.catalog.shards.FeedKey;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.core.ErasedRows;
@@ -42,6 +43,14 @@ interface Destination {
   default boolean isTakenBy(
       Erasure erasure, ConsumerRecord<?, ?> record, long eventTime, long watermark) {
     return false;
+  }
+
+  /**
+   * Takes out of a row the keys that were erased after its record was sent. Returns false if the
+   * whole row goes.
+   */
+  default boolean siftKeys(Row row, ConsumerRecord<?, ?> record, ShardFeed feed) {
+    return true;
   }
 
   /** Notes that so many new rows went to the feeds. */

@@ -31,8 +31,8 @@ public record ErasedBacklog(Timeline timeline, Table table, TopicFacts watch) {
    */
   boolean takes(Erasure erasure, ConsumerRecord<?, ?> record, long eventTime, long watermark) {
     boolean isTaken =
-        (timeline.catalog().cluster().level().isAtLeast(Level.V0_5) || wasRestored(erasure))
-            && wasSentBefore(erasure, record, eventTime, watermark);
+        (timeline.catalog().cluster().level().isAtLeast(Level.V0_5) || wasRestored(erasure.at()))
+            && wasSentBefore(erasure.at(), record, eventTime, watermark);
     if (isTaken) {
       long latest = eventTime == Times.NEVER ? LostTimes.lastDated(table, erasure.at()) : eventTime;
       markLack(timeline, erasure, latest);
@@ -49,37 +49,38 @@ public record ErasedBacklog(Timeline timeline, Table table, TopicFacts watch) {
     }
   }
 
-  private boolean wasSentBefore(
-      Erasure erasure, ConsumerRecord<?, ?> record, long eventTime, long watermark) {
-    if (watch.cameAfterErasure(record.partition(), record.offset(), erasure.at())) {
+  /** The one rule, whether the key is the row's entity or stands in it. */
+  boolean wasSentBefore(
+      long erasedAt, ConsumerRecord<?, ?> record, long eventTime, long watermark) {
+    if (watch.cameAfterErasure(record.partition(), record.offset(), erasedAt)) {
       return false;
     }
-    if (watch.cameBy(record.partition(), record.offset(), erasure.at())) {
+    if (watch.cameBy(record.partition(), record.offset(), erasedAt)) {
       return true;
     }
-    if (hasPassed(watermark, erasure)) {
+    if (hasPassed(watermark, erasedAt)) {
       return false;
     }
     long stamp = LogSampler.timeOf(record);
     // Some producers stamp a record with its event time, or not at all.
     return stamp <= timeline.now() + Times.MINUTE
-        ? stamp <= erasure.at()
-        : eventTime <= LostTimes.lastDated(table, erasure.at());
+        ? stamp <= erasedAt
+        : eventTime <= LostTimes.lastDated(table, erasedAt);
   }
 
   /** One that comes from the records may run ahead in a backlog. */
-  private boolean hasPassed(long watermark, Erasure erasure) {
+  private boolean hasPassed(long watermark, long erasedAt) {
     return Objects.requireNonNull(table.stream()).watermark().kind() == Watermark.Kind.CAUGHT_UP
-        ? watermark >= erasure.at()
-        : watermark > erasure.at() + Watermarks.CLOCK_SKEW
-            && table.createdAt() < erasure.at()
-            && !wasRestored(erasure);
+        ? watermark >= erasedAt
+        : watermark > erasedAt + Watermarks.CLOCK_SKEW
+            && table.createdAt() < erasedAt
+            && !wasRestored(erasedAt);
   }
 
-  private boolean wasRestored(Erasure erasure) {
+  private boolean wasRestored(long erasedAt) {
     return timeline.catalog().restores().all().stream()
         .anyMatch(
             restore ->
-                restore.backupAsOf() < erasure.at() && erasure.at() <= restore.confirmedAt());
+                restore.backupAsOf() < erasedAt && erasedAt <= restore.confirmedAt());
   }
 }

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.reader;
 
+import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.LaneMark;
@@ -306,6 +307,11 @@ final class ShardFeed {
   void add(Row row) {
     rows.add(row);
     rejectMarks.clearFor(row);
+  }
+
+  /** Stores notes that a row needs before it is added, and waits for that. */
+  void storeAtOnce(ShardWrite notes) {
+    var _ = Futures.await(writer.apply(notes));
   }
 
   /** Tells the shard of a mirror's snapshot, in its next write. */

@@ -1,5 +1,10 @@
 package dev.furrow.server.kafka.reader;
 
+import dev.furrow.core.rows.NulledOnArrival;
+import dev.furrow.core.KeyField;
+import dev.furrow.catalog.KeyFields;
+import dev.furrow.catalog.Catalog;
+import dev.furrow.core.rows.Row;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.FeedKey;
 import dev.furrow.catalog.shards.Partitions;
@@ -33,6 +38,14 @@ final class Storing implements Destination {
     private static final long serialVersionUID = 1;
   }
 
+  /** Where the table's rows may name erased entities. It is asked for each row. */
+  private record KeysOf(Catalog catalog, List<KeyField> fields, ErasedRows erased) {
+    @SuppressWarnings("ReferenceEquality") // A catalog is replaced when it changes.
+    boolean isFor(Catalog other) {
+      return catalog == other;
+    }
+  }
+
   private final Timeline timeline;
   private final Table table;
   private final TopicFacts watch;
@@ -43,6 +56,7 @@ final class Storing implements Destination {
 
   private final Counter rowsRead;
   private boolean notedOtherKey;
+  private KeysOf keys = new KeysOf(Catalog.EMPTY, List.of(), ErasedRows.NONE);
 
   /** The key before which a record with another has been reported. */
   private @Nullable FeedKey precededKey;
@@ -153,6 +167,28 @@ final class Storing implements Destination {
   public boolean isTakenBy(
       Erasure erasure, ConsumerRecord<?, ?> record, long eventTime, long watermark) {
     return new ErasedBacklog(timeline, table, watch).takes(erasure, record, eventTime, watermark);
+  }
+
+  @Override
+  public boolean siftKeys(Row row, ConsumerRecord<?, ?> record, ShardFeed feed) {
+    Catalog catalog = timeline.catalog();
+    KeysOf known = keys;
+    if (!known.isFor(catalog)) {
+      known = new KeysOf(catalog, KeyFields.of(catalog, table.id()), catalog.erased(table.id()));
+      keys = known;
+    }
+    if (known.fields.isEmpty()) {
+      return true;
+    }
+    var backlog = new ErasedBacklog(timeline, table, watch);
+    long watermark = feed.watermark(record.partition());
+    return NulledOnArrival.siftDatedAhead(
+        row,
+        table.id(),
+        known.fields,
+        known.erased,
+        erasedAt -> backlog.wasSentBefore(erasedAt, record, row.eventTime(), watermark),
+        feed::storeAtOnce);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.furrow.server.kafka.rejects;
 
+import dev.furrow.core.rows.NulledOnArrival;
+import dev.furrow.catalog.KeyFields;
+import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.shards.FeedKey;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
@@ -189,7 +192,10 @@ public final class RejectReplay {
     return Fate.STORED;
   }
 
-  /** Its entity may not have been readable before. A shard goes only by the row's date. */
+  /**
+   * A shard goes only by the row's date, and its entity may not have been readable before. A row
+   * that stays loses the erased keys of others.
+   */
   private boolean isErasedAhead(Table table, Reject reject, Row row) {
     if (timeline.catalog().erased(table.id()).findLast(row.entityKey()) instanceof Erasure erasure
         && row.eventTime() > erasure.at()
@@ -197,7 +203,17 @@ public final class RejectReplay {
       ErasedBacklog.markLack(timeline, erasure, row.eventTime());
       return true;
     }
-    return false;
+    Catalog catalog = timeline.catalog();
+    return !NulledOnArrival.siftDatedAhead(
+        row,
+        table.id(),
+        KeyFields.of(catalog, table.id()),
+        catalog.erased(table.id()),
+        erasedAt -> ErasedRejects.cameBy(erasedAt, reject, catalog),
+        notes ->
+            Rerouting.call(
+                timeline,
+                map -> Futures.await(shards.write(map.shardOf(row.entityHash()), notes))));
   }
 
   /** Gives the reject's fate unless {@code valid} goes on to store it. */

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.reader;
 
+import dev.furrow.server.kafka.rejects.ErasedRejects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -250,6 +251,10 @@ final class OneShardNode implements AutoCloseable {
         .finds()
         .forEach(find -> notes.add(find.note().toRow(find.entity())));
     write(ShardWrite.streamed(NulledKey.SCHEMA.id(), notes.build(), List.of())).join();
+  }
+
+  boolean isAnyErasureHeldUpByRejects() {
+    return !ErasedRejects.heldUp(store, catalog, now()).isEmpty();
   }
 
   void purgeNotedKeys() {
