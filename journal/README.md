@@ -710,6 +710,16 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1705](bugs/1705-clocks-and-positions-misorder.md) | A fast clock, a compressed log and a grown topic misordered changes |
 | [1706](bugs/1706-reload-counts-twice.md) | A table that was truncated and filled again counted twice |
 | [1890](bugs/1890-changed-key-of-changes-an-answer.md) | Changing a field's `key_of` changed an old answer |
+| [1891](bugs/1891-reject-keeps-anothers-key.md) | A reject kept the key of a purged borrower |
+| [1892](bugs/1892-key-dated-ahead-outlives-purge.md) | A key in a row that was dated ahead outlived its purge |
+| [1893](bugs/1893-split-keeps-a-purged-key.md) | After a split, a purged key stayed in the sibling's files |
+| [1894](bugs/1894-restore-forgets-key-of.md) | A restore forgot a later `key_of` |
+| [1895](bugs/1895-erasure-makes-a-load-contradict-itself.md) | An erasure made a load contradict itself |
+| [1896](bugs/1896-purged-key-in-an-undeclared-field.md) | A purged key stayed in a field that nobody had declared |
+| [1897](bugs/1897-erasure-in-a-fault-marks-for-an-hour.md) | An erasure during a fault marked its key for an hour |
+| [1898](bugs/1898-inference-denies-a-withdrawal.md) | An inference call denied a withdrawal |
+| [1899](bugs/1899-reverted-patch-needs-purged-rows.md) | Reverting a patch made a holder's scores 410 |
+| [1900](bugs/1900-truncated-view-is-gone-for-good.md) | Under a retention, a truncated change feed's view was 410 for good |
 | [1830](bugs/1830-repeated-work-dies-silently.md) | One exception ended the supervisor of the Kafka readers for good |
 | [1831](bugs/1831-starved-compiler.md) | A node that restarted under load starved its compiler, and was ready while cold |
 | [1832](bugs/1832-door-refuses-what-could-wait.md) | Half a second of a crowded core had calls refused that could wait five |

@@ -171,7 +171,7 @@ components:
       properties:
         name: {type: string}
         type: {type: string, description: 'string, long, double, boolean, timestamp or decimal(N).'}
-        key_of: {type: string, description: The entity type whose keys it is declared to have.}
+        key_of: {type: string, description: "The entity type whose keys it is declared to have, or `none`."}
     Accepted:
       type: object
       required: [accepted_at]

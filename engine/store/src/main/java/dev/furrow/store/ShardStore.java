@@ -105,6 +105,12 @@ public interface ShardStore extends WatermarkHistory, AutoCloseable {
    */
   long newestDatedAhead(int tableId, long instant);
 
+  /**
+   * Whether some entity of a view has a latest value that would be gone if a batch were reverted,
+   * since a retention has taken the rows beneath it.
+   */
+  boolean needsExpiredWithout(int tableId, long loadId, Sight now);
+
   /** Where a lane stands, or {@link LanePosition#NONE}. */
   LanePosition position(int tableId, int lane);
 

@@ -222,6 +222,30 @@ class RetentionTest {
   }
 
   @Test
+  @Order(4)
+  void aPatchCannotBeRevertedOnceTheRowsBeneathItArePurged() {
+    String view =
+        "views: [{name: limits, version: 1, team: cards, entity: borrower, time: at, max_lag: 60d, features: {grade: long, remark: string}, retention: %s}]";
+    owner.apply(view.formatted("forever"));
+    List<Long> patches = new ArrayList<>();
+    for (int[] row : new int[][] {{201, 90}, {202, 90}, {202, 80}, {201, 80}, {202, 5}}) {
+      Load patch = client.begin(LoadRequest.patch("limits@v1"));
+      patch.stage(Body.json(List.of(grade(row[0], row[1], "some"))));
+      patch.publish();
+      patches.add(patch.id());
+    }
+    owner.apply(view.formatted("30d"));
+    CLUSTER.cli().text("nightly");
+
+    assertThatThrownBy(() -> client.post("/v1/loads/" + patches.get(3) + "/revert", Map.of()))
+        .hasMessageContaining("deleted rows beneath it");
+    client.post("/v1/loads/" + patches.get(4) + "/revert", Map.of());
+    for (int key : List.of(201, 202)) {
+      assertThat(read(client, "limits@v1:grade", key, 0).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   @Order(5)
   void nothingComesBack() {
     owner.apply(DEFINITIONS.formatted("forever"));

@@ -1,5 +1,6 @@
 package dev.furrow.store.engine;
 
+import dev.furrow.store.read.RevertTrial;
 import dev.furrow.store.purge.DatedAhead;
 import dev.furrow.store.purge.FieldSearcher;
 import dev.furrow.store.FieldSearch;
@@ -454,6 +455,11 @@ public final class FolderStore implements ShardStore {
   public long newestDatedAhead(int tableId, long instant) {
     requireReadable(instant);
     return DatedAhead.newest(tables.get(tableId), instant, health);
+  }
+
+  @Override
+  public boolean needsExpiredWithout(int tableId, long loadId, Sight now) {
+    return new RevertTrial(tableAt(tableId, now), loadId, now, health).losesAnyValue();
   }
 
   @Override

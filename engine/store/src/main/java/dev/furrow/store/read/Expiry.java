@@ -160,6 +160,11 @@ public final class Expiry {
             .isEmpty();
   }
 
+  /** See {@link EndedRows#areAll}. */
+  boolean hasEnded(Expired note, StoreTable table, EntityKey entity, Sight sight) {
+    return new EndedRows(events).areAll(note, table, entity, sight);
+  }
+
   /** What the copy's purges have noted. */
   public ExpiryNotes stored(StoreTable table, EntityKey entity, boolean isView) {
     blocks.reset(Dictionaries.NONE, Times.BEGINNING, Times.NEVER);

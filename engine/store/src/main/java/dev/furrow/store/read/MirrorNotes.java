@@ -136,7 +136,7 @@ public final class MirrorNotes {
     return found;
   }
 
-  private static Standing standingIn(Version note) {
+  static Standing standingIn(Version note) {
     IntToLongFunction cell = field -> note.block().value(field, note.row());
     return new Standing(ChangeStamp.of(cell), (int) cell.applyAsLong(ChangeStamp.CELLS));
   }

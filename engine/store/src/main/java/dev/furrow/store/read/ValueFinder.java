@@ -71,7 +71,7 @@ public final class ValueFinder {
   /** As {@link LatestFinder#find}. Throws GONE if a retention may have taken that row. */
   public @Nullable Slice find(
       StoreTable table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
-    if (needsExpired(table, entity, eventTime, sight, onLongWork)) {
+    if (isGone(table, entity, eventTime, sight, onLongWork)) {
       throw FurrowException.gone("this needs a row that its view's retention has ended");
     }
     Slice row = unexpired;
@@ -234,6 +234,20 @@ public final class ValueFinder {
     return unexpired != null || (needsExpired && expired.any(note -> note.stands(table, sight)));
   }
 
+  /** Whether a retention may have taken the row that gives the values. */
+  boolean isGone(
+      StoreTable table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
+    return needsExpired(table, entity, eventTime, sight, onLongWork)
+        && expired.any(
+            note ->
+                mayMatter(note, table, sight) && !expiry().hasEnded(note, table, entity, sight));
+  }
+
+  private boolean mayMatter(Expired note, StoreTable table, Sight sight) {
+    return !note.spares(unexpired, noted, table, sight)
+        || (hasMetDeletion && !noted.stream().allMatch(note::precedes));
+  }
+
   /** Finds the {@link #unexpired} row, and says whether the {@link #expired} might change that. */
   private boolean needsExpired(
       StoreTable table, EntityKey entity, long eventTime, Sight sight, Runnable onLongWork) {
@@ -266,8 +280,7 @@ public final class ValueFinder {
           unexpired = findAmongKept(table, entity, eventTime, gone.hide(sight), onLongWork);
           return gone.any(
               note ->
-                  !note.spares(unexpired, noted, table, sight)
-                      || (hasMetDeletion && !noted.stream().allMatch(note::precedes)));
+                  mayMatter(note, table, sight));
         });
   }
 

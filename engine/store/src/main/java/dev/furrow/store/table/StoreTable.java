@@ -361,6 +361,9 @@ public final class StoreTable {
     if (loads instanceof BackdatedLoads own) {
       return own.index();
     }
+    if (loads instanceof RevertedLoads own) {
+      return own.index();
+    }
     return id < 0 ? LoadIndex.EMPTY : loadCache.indexOf(loads.of(id));
   }
 }

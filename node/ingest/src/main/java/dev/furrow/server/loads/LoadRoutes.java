@@ -86,6 +86,7 @@ public final class LoadRoutes implements RouteGroup {
   private final Annex annex;
   private final Reports reports;
   private final Stager stager;
+  private final PatchReverts patchReverts;
   private final Publisher publisher;
   private final Propagation propagation;
   private final Disclosures disclosures;
@@ -113,6 +114,7 @@ public final class LoadRoutes implements RouteGroup {
     this.disclosures = disclosures;
     this.annex = annex;
     reports = new Reports(timeline, shards, calls, annex);
+    patchReverts = new PatchReverts(timeline, calls);
     stager =
         new Stager(
             timeline,
@@ -198,6 +200,9 @@ public final class LoadRoutes implements RouteGroup {
   private Result.LoadChanged revert(Request request) {
     var revert =
         new Command.RevertLoad(request.intParameter("id"), request.json(RevertBody.class).reason());
+    if (patchReverts.isInDoubt(revert.id())) {
+      patchReverts.requireHarmless(owned(request));
+    }
     Result.LoadChanged reverted =
         changes.submit(request, new Command.Answering(revert), Result.LoadChanged.class);
     propagation.awaitAll(reverted.acceptedAt());

@@ -160,7 +160,7 @@ final class OneShardNode implements AutoCloseable {
     this.folder = folder;
     loads =
         Loads.withRemovals(
-            id -> catalog.loadStates(id), id -> catalog.erased(id), Loads.NONE::cutoffs);
+            id -> catalog.loadStates(id), id -> catalog.erased(id), id -> catalog.cutoffs(id));
     store = storage.open(folder, loads, Throwable::printStackTrace);
     List<NodeRecord> founders = List.of(new NodeRecord("a", "localhost", 1, "a", false));
     submit(START, new Command.CreateCluster("test", 1, 1, founders, "0".repeat(64)));
@@ -258,14 +258,22 @@ final class OneShardNode implements AutoCloseable {
   }
 
   void purgeNotedKeys() {
+    purge(Map.of());
+  }
+
+  void purgeExpired() {
+    purge(Map.of(table().id(), catalog.horizon(table().id())));
+  }
+
+  private void purge(Map<Integer, Long> horizons) {
     submit(
             now() + 1,
-            new Command.BeginPurge(new Purge(now(), now(), List.of(), Map.of(), Times.NEVER)))
+            new Command.BeginPurge(new Purge(now(), now(), List.of(), horizons, Times.NEVER)))
         .result(Result.class);
     long instant = catalog.purges().latest().instant();
     store.purge(
         new PurgeOrder(
-            instant, _ -> null, Map.of(), _ -> LocalNeed.EVERYTHING, _ -> false, () -> {}));
+            instant, _ -> null, horizons, _ -> LocalNeed.EVERYTHING, _ -> false, () -> {}));
   }
 
   /** Has a mirror's reader hear its connector's notifications and heartbeats. */
