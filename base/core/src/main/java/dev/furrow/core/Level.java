@@ -43,8 +43,8 @@ public enum Level {
    * ends. A derived time under {@code ago} goes by a stored view's zone. A set of an earlier event
    * time keeps its streams' lag. An export asks the shards what it lacks, and no new source is
    * named {@code decisions}. A change feed's proof, breaks and key are in the catalog, its stamps
-   * have a key, and its values are marked during a reset.
-   * A purge searches undeclared fields, the leader bounds erasures, and the shards try a patch's revert.
+   * have a key, and its values are marked during a reset. A purge searches undeclared fields, the
+   * leader bounds erasures, and the shards try a patch's revert.
    */
   V0_7(7);
 

@@ -1,16 +1,16 @@
 package dev.furrow.registry;
 
-import dev.furrow.core.KeyField;
-import dev.furrow.catalog.Change;
-import dev.furrow.catalog.Purges;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.Change;
 import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.Purge;
+import dev.furrow.catalog.Purges;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.Field;
+import dev.furrow.core.KeyField;
 import dev.furrow.core.Level;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
 package dev.furrow.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.furrow.core.ErasedKeys;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.KeyField;
@@ -11,6 +10,7 @@ import dev.furrow.store.block.RowId;
 import dev.furrow.store.block.Rows;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link NulledKey}s of one entity in one table, by event time.

@@ -1,6 +1,5 @@
 package dev.furrow.server;
 
-import dev.furrow.server.purge.LateBounds;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.backup.ArchiveSeeds;
 import dev.furrow.backup.FolderSeeds;
@@ -85,6 +84,7 @@ import dev.furrow.server.promotion.ModelRoutes;
 import dev.furrow.server.protocols.FeastRoutes;
 import dev.furrow.server.protocols.InferenceRoutes;
 import dev.furrow.server.purge.KeysInRows;
+import dev.furrow.server.purge.LateBounds;
 import dev.furrow.server.purge.NodePurge;
 import dev.furrow.server.purge.Obstacles;
 import dev.furrow.server.purge.PurgeCalls;

@@ -1,7 +1,5 @@
 package dev.furrow.core.rows;
 
-import java.util.function.LongPredicate;
-import java.util.function.Consumer;
 import dev.furrow.core.Entities;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
@@ -10,6 +8,8 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,5 @@
 package dev.furrow.store.engine;
 
-import dev.furrow.store.read.RevertTrial;
-import dev.furrow.store.purge.DatedAhead;
-import dev.furrow.store.purge.FieldSearcher;
-import dev.furrow.store.FieldSearch;
 import dev.furrow.archive.ArchiveException;
 import dev.furrow.core.Cutoff;
 import dev.furrow.core.EntityKey;
@@ -18,6 +14,7 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.store.ArchivedRuns;
 import dev.furrow.store.EarlierAttempt;
+import dev.furrow.store.FieldSearch;
 import dev.furrow.store.Heritage;
 import dev.furrow.store.KeySearch;
 import dev.furrow.store.LanePosition;
@@ -53,12 +50,15 @@ import dev.furrow.store.compaction.Trimmer;
 import dev.furrow.store.manifest.Folder;
 import dev.furrow.store.manifest.Segments;
 import dev.furrow.store.memory.SpilledBatch;
+import dev.furrow.store.purge.DatedAhead;
+import dev.furrow.store.purge.FieldSearcher;
 import dev.furrow.store.purge.KeySearcher;
 import dev.furrow.store.purge.Purger;
 import dev.furrow.store.read.EventFinder;
 import dev.furrow.store.read.LongReads;
 import dev.furrow.store.read.MirrorNotes;
 import dev.furrow.store.read.NulledKeyFinder;
+import dev.furrow.store.read.RevertTrial;
 import dev.furrow.store.read.StandingReader;
 import dev.furrow.store.segment.SegmentFile;
 import dev.furrow.store.sharing.FolderFiles;
@@ -520,7 +520,8 @@ public final class FolderStore implements ShardStore {
             .findAny()
             .orElseThrow(
                 () -> FurrowException.notFound("there is no load " + loadId + " of this table"));
-    return new LongReads(table, health).compare(load, before, streamed, (entity, times) -> nulledKeys(tableId, entity, times));
+    return new LongReads(table, health)
+        .compare(load, before, streamed, (entity, times) -> nulledKeys(tableId, entity, times));
   }
 
   @Override

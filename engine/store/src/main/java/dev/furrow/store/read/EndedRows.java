@@ -1,12 +1,12 @@
 package dev.furrow.store.read;
 
-import dev.furrow.store.block.BlockView;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.store.Loads;
 import dev.furrow.store.Sight;
 import dev.furrow.store.Slice;
+import dev.furrow.store.block.BlockView;
 import dev.furrow.store.read.MirrorNotes.Standing;
 import dev.furrow.store.table.Companion;
 import dev.furrow.store.table.StoreTable;

@@ -1,9 +1,6 @@
 package dev.furrow.store.read;
 
-import dev.furrow.store.NulledKeys;
 import dev.furrow.core.EntityKey;
-import java.util.function.BiFunction;
-import java.util.Objects;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.rows.Provenance;
@@ -11,6 +8,7 @@ import dev.furrow.core.rows.Stamp;
 import dev.furrow.store.LoadComparison;
 import dev.furrow.store.LoadComparison.Example;
 import dev.furrow.store.LoadComparison.FieldDifference;
+import dev.furrow.store.NulledKeys;
 import dev.furrow.store.block.BlockHeader;
 import dev.furrow.store.block.BlockSet;
 import dev.furrow.store.block.BlockView;
@@ -26,7 +24,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Tallies, entity by entity, how a staged load differs from what is visible. */
@@ -166,7 +166,8 @@ final class LoadComparer {
       corrections++;
     } else {
       duplicates++;
-      conflictingDuplicates += replaced.equals(content) || differInErasedKeys(replaced, content) ? 0 : 1;
+      conflictingDuplicates +=
+          replaced.equals(content) || differInErasedKeys(replaced, content) ? 0 : 1;
     }
   }
 

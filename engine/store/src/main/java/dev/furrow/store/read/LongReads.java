@@ -1,6 +1,5 @@
 package dev.furrow.store.read;
 
-import java.util.function.BiFunction;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.HashRange;
 import dev.furrow.core.LoadState;
@@ -42,6 +41,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -394,7 +394,11 @@ public final class LongReads {
     }
   }
 
-  public LoadComparison compare(LoadState load, Sight before, TimeRange streamed, BiFunction<EntityKey, TimeRange, NulledKeys> nulledKeys) {
+  public LoadComparison compare(
+      LoadState load,
+      Sight before,
+      TimeRange streamed,
+      BiFunction<EntityKey, TimeRange, NulledKeys> nulledKeys) {
     Visibility visibility = new Visibility().reset(table, before);
     TimeRange range = load.ownsRange() ? load.range() : stagedRange(load.id());
     Predicate<Part> wanted =
@@ -405,7 +409,8 @@ public final class LongReads {
       EntityWalk walk =
           new EntityWalk(pinned.parts(), table.dictionaries(), range).within(table.hashes());
       Versions versions = versions(walk.blocks(), pinned, before, range);
-      LoadComparer comparer = new LoadComparer(load, streamed, walk, versions, visibility, nulledKeys);
+      LoadComparer comparer =
+          new LoadComparer(load, streamed, walk, versions, visibility, nulledKeys);
       boolean isCounted =
           load.sealedAt() <= before.acceptedBy()
               && table.hashes().equals(HashRange.ALL)

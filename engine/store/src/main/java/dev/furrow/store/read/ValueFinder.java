@@ -278,9 +278,7 @@ public final class ValueFinder {
             return false;
           }
           unexpired = findAmongKept(table, entity, eventTime, gone.hide(sight), onLongWork);
-          return gone.any(
-              note ->
-                  mayMatter(note, table, sight));
+          return gone.any(note -> mayMatter(note, table, sight));
         });
   }
 

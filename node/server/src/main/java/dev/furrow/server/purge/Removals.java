@@ -1,7 +1,7 @@
 package dev.furrow.server.purge;
 
-import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.Purge;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;

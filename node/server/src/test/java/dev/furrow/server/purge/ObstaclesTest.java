@@ -1,12 +1,9 @@
 package dev.furrow.server.purge;
 
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.ChangeFormat;
@@ -63,6 +60,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -77,6 +75,8 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An erasure shows {@code purged} only after a purge in which nothing holds it up. */
 class ObstaclesTest {
@@ -210,21 +210,26 @@ class ObstaclesTest {
         ShardStore store = storage.open(folder, Loads.NONE, _ -> {})) {
       for (long ahead : List.of(5 * Times.MINUTE, 50 * Times.MINUTE)) {
         Row row = new Row(0).entity(EntityKey.of(4711)).time(START + ahead).id(1);
-        write(store, ShardWrite.streamed(taps.id(), RowBatch.builder(taps).add(row).build(), List.of()));
+        write(
+            store,
+            ShardWrite.streamed(taps.id(), RowBatch.builder(taps).add(row).build(), List.of()));
         if (registry.catalog().allErasures().isEmpty()) {
           erase(4711);
         }
       }
       assertThat(marksThrough()).isGreaterThan(START + 50 * Times.MINUTE);
       registry.apply(
-          new Proposal(START + Times.MINUTE, Actor.CLUSTER, null, new Command.Tick(List.of()), level));
+          new Proposal(
+              START + Times.MINUTE, Actor.CLUSTER, null, new Command.Tick(List.of()), level));
 
       InvocationHandler node = onlyNode(store);
       InvocationHandler leader =
           (proxy, method, arguments) ->
               method.getName().equals("isLeader") ? true : node.invoke(proxy, method, arguments);
       try (var _ = new LateBounds(stub(Timeline.class, leader), callsOf(node))) {
-        await().atMost(Duration.ofMinutes(1)).until(() -> marksThrough() == START + 5 * Times.MINUTE);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> marksThrough() == START + 5 * Times.MINUTE);
       }
     }
   }

@@ -1,10 +1,10 @@
 package dev.furrow.server.kafka.reader;
 
-import dev.furrow.core.rows.Row;
 import dev.furrow.catalog.shards.FeedKey;
 import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Erasure;
+import dev.furrow.core.rows.Row;
 import dev.furrow.server.kafka.rejects.Reject;
 import dev.furrow.server.kafka.rejects.RejectGap;
 import java.util.BitSet;

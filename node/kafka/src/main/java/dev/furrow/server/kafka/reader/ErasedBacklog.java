@@ -79,8 +79,6 @@ public record ErasedBacklog(Timeline timeline, Table table, TopicFacts watch) {
 
   private boolean wasRestored(long erasedAt) {
     return timeline.catalog().restores().all().stream()
-        .anyMatch(
-            restore ->
-                restore.backupAsOf() < erasedAt && erasedAt <= restore.confirmedAt());
+        .anyMatch(restore -> restore.backupAsOf() < erasedAt && erasedAt <= restore.confirmedAt());
   }
 }

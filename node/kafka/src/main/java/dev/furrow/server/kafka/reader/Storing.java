@@ -1,10 +1,7 @@
 package dev.furrow.server.kafka.reader;
 
-import dev.furrow.core.rows.NulledOnArrival;
-import dev.furrow.core.KeyField;
-import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.Catalog;
-import dev.furrow.core.rows.Row;
+import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.shards.FeedKey;
 import dev.furrow.catalog.shards.Partitions;
@@ -14,7 +11,10 @@ import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.Futures;
+import dev.furrow.core.KeyField;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.rows.NulledOnArrival;
+import dev.furrow.core.rows.Row;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.server.ingest.NamedFields;

@@ -1,8 +1,7 @@
 package dev.furrow.server.kafka.rejects;
 
-import dev.furrow.core.rows.NulledOnArrival;
-import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.shards.FeedKey;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.Table;
@@ -13,6 +12,7 @@ import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
 import dev.furrow.core.rows.ChangeStamp;
+import dev.furrow.core.rows.NulledOnArrival;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;

@@ -119,7 +119,8 @@ class KeysInRecordsTest {
   }
 
   private void sell(String payer, long time) {
-    String row = "{\"shop\":1,\"id\":\"of %s\",\"borrower\":\"%1$s\",\"payer\":\"%1$s\",\"at\":\"%2$s\"}";
+    String row =
+        "{\"shop\":1,\"id\":\"of %s\",\"borrower\":\"%1$s\",\"payer\":\"%1$s\",\"at\":\"%2$s\"}";
     topic.send("1", row.formatted(payer, Times.format(time)), node.now());
   }
 

@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import dev.furrow.server.kafka.rejects.ErasedRejects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -61,6 +60,7 @@ import dev.furrow.server.kafka.client.LogSampler;
 import dev.furrow.server.kafka.client.Position;
 import dev.furrow.server.kafka.client.Topic;
 import dev.furrow.server.kafka.formats.RecordDecoder;
+import dev.furrow.server.kafka.rejects.ErasedRejects;
 import dev.furrow.server.kafka.rejects.Quarantine;
 import dev.furrow.server.kafka.rejects.Reject;
 import dev.furrow.server.kafka.rejects.RejectGap;
