@@ -8,6 +8,6 @@
 
 **Fix.** `Repeated` logs an exception and goes on, and gives an error to the handler that halts the node. `FanOut` does the same for a command's threads. `scripts/lint` bans the executors' own ways. The sweeper reads one catalog, and sweeps as upkeep.
 
-**Test.** `RepeatedTest` and `FanOutTest`.
+**Test.** `RepeatedTest`, `FanOutTest` and `SweeperTest`.
 
 **Cost.** A sweep is slower while scores are late. The demo's stream pauses between events and keeps no rate, so it sends a few percent fewer.

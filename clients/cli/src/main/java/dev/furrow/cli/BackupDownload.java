@@ -6,6 +6,7 @@ import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
+import dev.furrow.core.FanOut;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Repeated;
@@ -26,9 +27,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -63,27 +62,22 @@ final class BackupDownload {
 
   Backup run() throws IOException {
     ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor();
-    ExecutorService copiers = Executors.newFixedThreadPool(SHARDS_AT_ONCE);
     try {
       var _ = Repeated.on(renewer, "lease-renewal", Lease.TERM.dividedBy(8), this::renewAll);
-      List<Future<Backup.Shard>> shards =
-          plan.leases().stream()
-              .map(lease -> copiers.submit(() -> copyShard(lease.shard())))
-              .toList();
       Backup.File catalog =
           Backup.File.write(dir.resolve(Backup.CATALOG), out -> out.write(plan.catalog()));
       Backup.File answers =
           plan.answers() instanceof byte[] bytes
               ? Backup.File.write(dir.resolve(Backup.ANSWERS), out -> out.write(bytes))
               : null;
-      List<Backup.Shard> done = shards.stream().map(Futures::await).toList();
+      List<Backup.Shard> done =
+          FanOut.map("backup", SHARDS_AT_ONCE, plan.leases(), lease -> copyShard(lease.shard()));
       Backup backup =
           new Backup(Backup.FORMAT, plan.cluster(), plan.time(), catalog, answers, done);
       backup.finish(dir);
       return backup;
     } finally {
       renewer.shutdownNow();
-      copiers.shutdownNow();
     }
   }
 

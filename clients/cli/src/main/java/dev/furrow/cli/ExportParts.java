@@ -4,6 +4,7 @@ import dev.furrow.client.Body;
 import dev.furrow.client.FurrowClient;
 import dev.furrow.client.Request;
 import dev.furrow.client.Response;
+import dev.furrow.core.FanOut;
 import dev.furrow.core.Field;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
@@ -12,15 +13,12 @@ import dev.furrow.files.ArrowPiece;
 import dev.furrow.files.ExportFolder;
 import dev.furrow.files.TrainingFile;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -61,24 +59,21 @@ final class ExportParts {
 
   /** Returns the rows once every cursor has reached its end. If it throws, none is at work. */
   long writeTo(ExportFolder folder, Progress progress) {
-    List<Future<Long>> counts = new ArrayList<>();
     AtomicInteger done = new AtomicInteger();
-    try (ExecutorService threads = Executors.newFixedThreadPool(atOnce)) {
-      for (int number = 0; number < cursors.size(); number++) {
-        Shard shard = new Shard(number);
-        counts.add(
-            threads.submit(
-                () -> {
-                  long rows = shard.writeTo(folder);
-                  synchronized (progress) {
-                    progress.update(done.incrementAndGet());
-                  }
-                  return rows;
-                }));
-      }
-    }
+    List<Long> counts =
+        FanOut.map(
+            "export",
+            atOnce,
+            IntStream.range(0, cursors.size()).mapToObj(Shard::new).toList(),
+            shard -> {
+              long rows = shard.writeTo(folder);
+              synchronized (progress) {
+                progress.update(failure.get() == null ? done.incrementAndGet() : done.get());
+              }
+              return rows;
+            });
     requireNoFailure();
-    return counts.stream().mapToLong(Futures::await).sum();
+    return counts.stream().mapToLong(Long::longValue).sum();
   }
 
   /** From any thread. */
@@ -125,8 +120,10 @@ final class ExportParts {
         }
         return rows;
       } catch (RuntimeException | Error e) {
+        // The others stop between pages. An interrupt could leave an upload to end after the
+        // tidying.
         failure.compareAndSet(null, e);
-        throw e;
+        return 0;
       }
     }
 

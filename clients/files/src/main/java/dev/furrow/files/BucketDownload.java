@@ -2,6 +2,7 @@ package dev.furrow.files;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.furrow.core.FanOut;
 import dev.furrow.core.FurrowException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,10 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -195,20 +192,7 @@ final class BucketDownload {
   }
 
   private void download(List<S3Object> objects) {
-    ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE);
-    try {
-      List<CompletableFuture<Void>> all =
-          objects.stream()
-              .distinct()
-              .map(one -> CompletableFuture.runAsync(() -> download(one), threads))
-              .toList();
-      all.forEach(CompletableFuture::join);
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    } finally {
-      threads.shutdownNow();
-      threads.close();
-    }
+    FanOut.forEach("download", AT_ONCE, objects.stream().distinct().toList(), this::download);
   }
 
   /** The object must still be the one that was listed, or a folder could mix two jobs' files. */

@@ -139,6 +139,7 @@ class LateEntriesTest {
     secured().join();
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The inner future is returned.
   private CompletableFuture<Void> secured() {
     return CompletableFuture.supplyAsync(late::secured, writer).join();
   }
