@@ -1,17 +1,15 @@
 package dev.furrow.features.fold;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.FurrowException;
 import dev.furrow.store.Slice;
 import dev.furrow.store.bytes.Buffer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +26,12 @@ final class LatestPerValue extends Choice {
 
   private static final int MAX_IN_CHECKPOINT = 1_024;
 
-  private record Row(long time, long place) {}
-
   private final GroupKeys keys = new GroupKeys();
-  private Map<Object, Row> latest = new HashMap<>();
+
+  /** Each key's index in {@link #newest}, which has its row's time and then its place. */
+  private GroupMap latest = new GroupMap();
+
+  private LongArrayList newest = new LongArrayList();
   private boolean hasTexts;
   private long bytes;
   private int groups;
@@ -49,7 +49,10 @@ final class LatestPerValue extends Choice {
   @Override
   void reset(Measure measure, int window) {
     hasTexts = measure.column().type().equals(FieldType.STRING);
-    latest = new HashMap<>();
+    if (latest.size() > 0) {
+      latest = new GroupMap();
+      newest = new LongArrayList();
+    }
     places = null;
     kept = List.of();
     bytes = 0;
@@ -70,14 +73,16 @@ final class LatestPerValue extends Choice {
     if (isDropped()) {
       return;
     }
-    Row known = latest.get(key);
-    if (known == null
-        || time > known.time
-        || (time == known.time && fold.orderOfTied(place, known.place) > 0)) {
-      latest.put(key, new Row(time, place));
-    }
-    if (known == null) {
+    long known = latest.get(key);
+    if (known == GroupMap.ABSENT) {
+      latest.put(key, newest.size());
+      newest.add(time);
+      newest.add(place);
       count(key);
+    } else if (time > timeAt(known)
+        || (time == timeAt(known) && fold.orderOfTied(place, placeAt(known)) > 0)) {
+      newest.set((int) known, time);
+      newest.set((int) known + 1, place);
     }
   }
 
@@ -120,10 +125,7 @@ final class LatestPerValue extends Choice {
   void addTo(Fold second) {
     if (places == null) {
       places = new long[latest.size()];
-      int count = 0;
-      for (Row row : latest.values()) {
-        places[count++] = row.place;
-      }
+      Arrays.setAll(places, i -> placeAt(2L * i));
       Arrays.sort(places);
       LongArrays.reverse(places);
     }
@@ -134,7 +136,9 @@ final class LatestPerValue extends Choice {
   @Override
   void forEachNamedRow(LongConsumer named) {
     if (!isDropped()) {
-      latest.values().forEach(row -> named.accept(row.place));
+      for (int index = 0; index < newest.size(); index += 2) {
+        named.accept(placeAt(index));
+      }
     }
   }
 
@@ -142,44 +146,60 @@ final class LatestPerValue extends Choice {
   boolean save(Buffer tail) {
     tail.varint(latest.size());
     long before = 0;
-    for (Object key : latest.keySet().stream().sorted(GroupKeys.ORDER).toList()) {
-      Row row = requireNonNull(latest.get(key));
+    List<Object> inOrder = new ArrayList<>();
+    latest.forEach((key, _) -> inOrder.add(key));
+    inOrder.sort(GroupKeys.ORDER);
+    for (Object key : inOrder) {
+      long index = latest.get(key);
       if (key instanceof String text) {
         Page.saveText(text, tail);
       } else {
         tail.varint(Buffer.zigzag((Long) key));
       }
-      tail.varint(Buffer.zigzag(row.time - before));
-      tail.varint(fold.savedPlace(row.place));
-      before = row.time;
+      tail.varint(Buffer.zigzag(timeAt(index) - before));
+      tail.varint(fold.savedPlace(placeAt(index)));
+      before = timeAt(index);
     }
     return true;
   }
 
   @Override
   void merge(Buffer.Cursor saved) {
-    var _ = merge(saved, Map.of());
+    var _ = merge(saved, null);
   }
 
   @Override
   boolean mergeWithout(Partial lost, Buffer.Cursor saved) {
-    return merge(saved, ((LatestPerValue) lost).latest);
+    return merge(saved, (LatestPerValue) lost);
   }
 
   /** If a page's row is lost, so are all of its time, and one that is as new must stand in. */
-  private boolean merge(Buffer.Cursor saved, Map<Object, Row> lost) {
+  private boolean merge(Buffer.Cursor saved, @Nullable LatestPerValue lost) {
     long time = 0;
     for (int left = saved.count(); left > 0; left--) {
       Object key = hasTexts ? Page.readText(saved) : (Object) Buffer.unzigzag(saved.varint());
       time += Buffer.unzigzag(saved.varint());
       long place = fold.pages().firstPlace() + saved.varint();
-      if (!(lost.get(key) instanceof Row gone && gone.time == time)) {
+      if (lost == null || !lost.has(key, time, time)) {
         offer(key, time, place);
-      } else if (!(latest.get(key) instanceof Row standIn && standIn.time >= time)) {
+      } else if (!has(key, time, Long.MAX_VALUE)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean has(Object key, long earliestTime, long latestTime) {
+    long index = latest.get(key);
+    return index != GroupMap.ABSENT && timeAt(index) >= earliestTime && timeAt(index) <= latestTime;
+  }
+
+  private long timeAt(long index) {
+    return newest.getLong((int) index);
+  }
+
+  private long placeAt(long index) {
+    return newest.getLong((int) index + 1);
   }
 
   @Override

@@ -5,11 +5,14 @@ import dev.furrow.store.Block;
 import dev.furrow.store.Slice;
 import dev.furrow.store.block.RowCopier;
 import dev.furrow.store.block.RowCopy;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link LatestPerValue}, as copies of each key's newest row. They are packed in blocks, so that
@@ -21,11 +24,13 @@ final class LiveLatest extends LiveMeasure {
 
   /** Copied rows, and which of them are still their key's newest. */
   private static final class Pack {
+    final int number;
     final RowCopy rows;
     final long[] mask = new long[Block.MAX_ROWS / Long.SIZE];
     int live;
 
-    Pack(RowCopy rows) {
+    Pack(int number, RowCopy rows) {
+      this.number = number;
       this.rows = rows;
       live = rows.to();
       Bits.set(mask, 0, live);
@@ -38,8 +43,12 @@ final class LiveLatest extends LiveMeasure {
   private final Stretches stretches;
   private final long maxBytes;
   private final GroupKeys keys = new GroupKeys();
-  private final Map<Object, Kept> latest = new HashMap<>();
-  private final List<Pack> packs = new ArrayList<>();
+
+  /** The number of each key's pack, and below that its row. */
+  private final GroupMap latest = new GroupMap();
+
+  private final Int2ObjectMap<Pack> packs = new Int2ObjectLinkedOpenHashMap<>();
+  private int lastPack;
 
   /**
    * Keys whose newest row went, with that row. They have none that is as new, but may have older.
@@ -78,14 +87,14 @@ final class LiveLatest extends LiveMeasure {
   }
 
   private void lose(Object key, Block block, int row) {
-    if (latest.get(key) instanceof Kept kept && compare(block, row, kept) == 0) {
+    if (keptAt(latest.get(key)) instanceof Kept kept && compare(block, row, kept) == 0) {
       lost.put(key, kept);
-      forget(key);
+      forget(key, latest.remove(key));
     }
   }
 
   private boolean isNewest(Object key, Block block, int row) {
-    Kept rival = latest.getOrDefault(key, lost.get(key));
+    Kept rival = keptAt(latest.get(key)) instanceof Kept kept ? kept : lost.get(key);
     return rival == null || compare(block, row, rival) >= 0;
   }
 
@@ -95,46 +104,63 @@ final class LiveLatest extends LiveMeasure {
     return byTime != 0 ? byTime : block.compareIds(row, others, other.row);
   }
 
-  /** The copies come oldest first, so of one key's the last stays. */
   private void keep(RowCopier copier) {
-    for (RowCopy rows : copier.finish()) {
-      Pack pack = new Pack(rows);
-      packs.add(pack);
-      bytes += rows.bytes();
-      for (int row = 0; row < rows.to(); row++) {
-        Object key = GroupKeys.of(field, rows.block(), row);
-        forget(key);
-        lost.remove(key);
-        latest.put(key, new Kept(pack, row));
-        bytes += GroupKeys.bytesOf(key);
-        groups += GroupKeys.weightOf(key);
-      }
-    }
+    addPacks(copier);
     packSparse();
     if (bytes > maxBytes) {
       throw new FoldAllowance.Exceeded();
     }
   }
 
-  private void forget(Object key) {
-    if (latest.remove(key) instanceof Kept(Pack pack, int row)) {
+  /** The copies come oldest first, so of one key's the last stays. */
+  private void addPacks(RowCopier copier) {
+    for (RowCopy rows : copier.finish()) {
+      Pack pack = new Pack(unusedNumber(), rows);
+      packs.put(pack.number, pack);
+      bytes += rows.bytes();
+      for (int row = 0; row < rows.to(); row++) {
+        Object key = GroupKeys.of(field, rows.block(), row);
+        lost.remove(key);
+        forget(key, latest.put(key, (long) pack.number << Integer.SIZE | row));
+        bytes += GroupMap.bytesOf(key);
+        groups += GroupKeys.weightOf(key);
+      }
+    }
+  }
+
+  private int unusedNumber() {
+    do {
+      lastPack = (lastPack + 1) & Integer.MAX_VALUE;
+    } while (packs.containsKey(lastPack));
+    return lastPack;
+  }
+
+  private @Nullable Kept keptAt(long place) {
+    return place == GroupMap.ABSENT
+        ? null
+        : new Kept(packs.get((int) (place >> Integer.SIZE)), (int) place);
+  }
+
+  private void forget(Object key, long formerPlace) {
+    if (keptAt(formerPlace) instanceof Kept(Pack pack, int row)) {
       pack.mask[row >> 6] &= ~(1L << row);
       pack.live--;
-      bytes -= GroupKeys.bytesOf(key);
+      bytes -= GroupMap.bytesOf(key);
       groups -= GroupKeys.weightOf(key);
     }
   }
 
   private void packSparse() {
-    List<Pack> sparse = packs.stream().filter(pack -> pack.live < Block.MAX_ROWS / 2).toList();
+    List<Pack> sparse =
+        packs.values().stream().filter(pack -> pack.live < Block.MAX_ROWS / 2).toList();
     if (sparse.size() >= MOST_SPARSE) {
-      packs.removeAll(sparse);
       sparse.forEach(pack -> bytes -= pack.rows.bytes());
-      keep(copyOf(sparse));
+      addPacks(copyOf(sparse));
+      sparse.forEach(pack -> packs.remove(pack.number));
     }
   }
 
-  private static RowCopier copyOf(List<Pack> packs) {
+  private static RowCopier copyOf(Collection<Pack> packs) {
     RowCopier copier = new RowCopier();
     packs.forEach(pack -> copier.addVisible(new ChosenRows(pack.rows, pack.mask), Block.MAX_ROWS));
     return copier;
@@ -158,7 +184,7 @@ final class LiveLatest extends LiveMeasure {
       rows.feed(found, stretches.from(at), Math.min(end, stretches.to(at)));
     }
     lost.clear();
-    keep(copyOf(found.packs));
+    keep(copyOf(found.packs.values()));
     return true;
   }
 
@@ -167,7 +193,7 @@ final class LiveLatest extends LiveMeasure {
   void writeTo(Fold fold, int cell) {
     ((LatestPerValue) fold.partials().at(cell))
         .keep(
-            packs.stream()
+            packs.values().stream()
                 .filter(pack -> pack.live > 0)
                 .map(pack -> new ChosenRows(pack.rows, pack.mask.clone()))
                 .toList(),
