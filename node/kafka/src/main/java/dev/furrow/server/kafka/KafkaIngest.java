@@ -241,7 +241,7 @@ public final class KafkaIngest implements RouteGroup, AutoCloseable {
             .flatMap(table -> Stream.ofNullable(Assignment.of(self, timeline, table.id())))
             .toList();
     if (timeline.slowNodes().get(self.name()) == Symptom.LINK) {
-      reaches.values().forEach(Reach::doubtLink);
+      reaches.values().forEach(Reach::noteLinkFoundSlow);
     }
     sweeper.startDue();
     ReaderRoom.shareAmong(assignments.size());

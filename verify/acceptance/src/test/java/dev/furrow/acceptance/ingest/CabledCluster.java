@@ -114,7 +114,8 @@ final class CabledCluster implements AutoCloseable {
   }
 
   String leader() {
-    return leaderSeenBy(client);
+    // There is none during an election.
+    return Accounts.eventually().ignoreExceptions().until(() -> leaderSeenBy(client), _ -> true);
   }
 
   static String leaderSeenBy(FurrowClient client) {

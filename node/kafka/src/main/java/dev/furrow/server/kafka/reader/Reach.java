@@ -8,6 +8,7 @@ import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +39,10 @@ public final class Reach {
   private final Timeline timeline;
   private final int tableId;
   private long patientSince = System.nanoTime();
-  private long reportedAt = patientSince - REPEAT_NANOS;
+  private volatile long reportedAt = patientSince - REPEAT_NANOS;
   private volatile long trialFailedAt = patientSince - FAILURE_SHOWS.toNanos();
   private volatile boolean mustProveLink;
+  private final AtomicBoolean trialHasSent = new AtomicBoolean();
 
   public Reach(LocalNode localNode, Timeline timeline, int tableId) {
     this.localNode = localNode;
@@ -72,16 +74,26 @@ public final class Reach {
   }
 
   /** The leader may find the link slow before the reader does. Any thread may say so. */
-  public void doubtLink() {
+  public void noteLinkFoundSlow() {
+    failTrialIfItSent();
     mustProveLink = true;
   }
 
+  /** Kept here, since the jam that a trial causes may end it before the verdict comes. */
+  void noteTrialSends() {
+    trialHasSent.set(true);
+  }
+
   void noteTrialPassed() {
+    trialHasSent.set(false);
     mustProveLink = false;
   }
 
   /** The leader then finds the node slow, and says when it is tried again. */
-  void noteTrialFailed() {
+  void failTrialIfItSent() {
+    if (!trialHasSent.getAndSet(false) || !mustProveLink) {
+      return;
+    }
     trialFailedAt = System.nanoTime();
     LOG.warn(
         "{}: this node's writes are slow, so it takes no partitions for now",
@@ -102,7 +114,7 @@ public final class Reach {
       return;
     }
     if (isOverdue) {
-      doubtLink();
+      mustProveLink = true;
     }
     String self = localNode.name();
     List<String> others =

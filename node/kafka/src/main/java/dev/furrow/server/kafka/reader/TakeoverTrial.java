@@ -52,7 +52,6 @@ public final class TakeoverTrial implements Destination {
 
   private long laggedAt;
   private boolean isSending;
-  private boolean hasSent;
 
   /** Waits for the shards and the broker. */
   TakeoverTrial(
@@ -88,22 +87,14 @@ public final class TakeoverTrial implements Destination {
     }
     // A lag alone may be the brokers' doing, so only slow writes count against the link.
     if (!reachesShards) {
-      failIfSent();
+      reach.failTrialIfItSent();
     }
     long steady = System.nanoTime() - laggedAt;
     isSending = reach.mustProveLink() && steady > STEADY_NANOS;
-    hasSent |= isSending;
-    return steady > STEADY_NANOS + (isSending ? SENDING_NANOS : 0);
-  }
-
-  /**
-   * Call this too if the trial ends as its node is found slow, which its writes may have caused.
-   */
-  void failIfSent() {
-    if (hasSent && reach.mustProveLink()) {
-      reach.noteTrialFailed();
+    if (isSending) {
+      reach.noteTrialSends();
     }
-    hasSent = false;
+    return steady > STEADY_NANOS + (isSending ? SENDING_NANOS : 0);
   }
 
   @Override

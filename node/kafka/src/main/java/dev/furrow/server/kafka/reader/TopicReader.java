@@ -236,8 +236,8 @@ public final class TopicReader {
       return session.next();
     } finally {
       floors.remove(session.progress());
-      if (destination instanceof TakeoverTrial trial && timeline.slowNodes().containsKey(self)) {
-        trial.failIfSent();
+      if (destination instanceof TakeoverTrial && timeline.slowNodes().containsKey(self)) {
+        reach.failTrialIfItSent();
       }
     }
   }

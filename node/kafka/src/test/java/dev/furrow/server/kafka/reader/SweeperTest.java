@@ -84,7 +84,7 @@ class SweeperTest {
         Map.of("resetProgress", () -> due, "readableAt", () -> NOW, "scanOutdated", scan));
   }
 
-  private static Catalog withAMirrorInOneShard() {
+  static Catalog withAMirrorInOneShard() {
     String yaml =
         """
         sources: [{name: s, team: t, entity: borrower_id, id: id, time: at, fields: {amount: long},
@@ -104,7 +104,7 @@ class SweeperTest {
     return registry.catalog();
   }
 
-  private static <T> T stub(Class<T> type, Map<String, Supplier<?>> answers) {
+  static <T> T stub(Class<T> type, Map<String, Supplier<?>> answers) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
