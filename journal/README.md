@@ -733,3 +733,5 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1707](bugs/1707-filtered-snapshot.md) | A filtered snapshot deleted rows, and a dropped TRUNCATE kept them |
 | [1708](bugs/1708-settings-that-drop-changes.md) | `apply` took settings that drop or alter changes |
 | [1709](bugs/1709-unseen-statements.md) | Statements changed rows unseen |
+| [1840](bugs/1840-dealers-pause-every-team.md) | Scores of large dealers stopped every team for tenths of a second |
+| [1841](bugs/1841-broken-link-test-waits.md) | A failed trial of a link could go unnoted, and `BrokenLinkTest` ran out of time |

@@ -55,3 +55,23 @@ Four bursts of 3 s each, and the scores that were refused once the lag was norma
 
 In all three the bursts took the lag to about 5 s, and some scores were stale.
 
+
+## Large dealers
+
+One team scored dealers with 190,000 loans under `latest_per`, 8 times a second, on a node with a heap of 1.5 GiB. Each build had one run. The host withheld about half of the CPU, so only the collections are worth comparing.
+
+| In 20 s | Collections in all, ms; the longest | The other team's p99, ms | That beside one dealer |
+|---|---|---|---|
+| Twelve dealers, 0.6.0 | 5,106; 769 | 1,778 | 44 |
+| The same in flat arrays | 61; 43 | 129 | 108 |
+| Replays of one, 0.6.0 | 1,894; 657 | 1,061 | 44 |
+| The same in flat arrays | 118; 55 | 78 | 108 |
+
+The aim of 15 ms for the others is not shown. We did not build the second cure, which is to build no fold that would evict one in use. It would keep a busy dealer out while any small folds fill the cache.
+
+## Not measured
+
+- **Pacing a returning node's log.** Our two runs, of three nodes at 6,000 scores and 60,000 events a second, were overloaded before the fault with either build.
+- **What the nice compiler had gained.** It once [saved a stream](governor.md#the-governor-that-never-governed) under 166,000 events a second on six nodes of one core. On the starved host, that trial went stale with both builds, after 6 s. The reader got 22% of its core without the nice compiler and 21% with it. It must be repeated on a quiet machine.
+- **The door on that host.** A later run missed 2,200 to 4,100 scores in most slowdowns and pauses. The node then seemed to be at its capacity, with a median of 9 to 23 ms.
+- A drain, a correction, overload on several nodes, and the faults of a sick node through the benchmark.
