@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
+@SuppressWarnings("FutureReturnValueIgnored") // The stubs return them.
 class ReachTest {
   @Test
   void aVerdictOnTheLinkFailsATrialThatHasSentEvenIfThatHasEnded() {

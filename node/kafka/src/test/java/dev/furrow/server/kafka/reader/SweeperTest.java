@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
+@SuppressWarnings("FutureReturnValueIgnored") // The stubs return them.
 class SweeperTest {
   private static final long NOW = OneShardNode.START;
   private static final int SCANNED_BYTES = 1_234;
