@@ -11,9 +11,11 @@ import dev.furrow.server.kafka.formats.Heartbeat;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,7 @@ final class Prover {
   private static final long PROMPT = 5 * Times.SECOND;
 
   private static final int PROMPT_BEATS = 10;
+  private static final int FORMER_REPORTS = 64;
   private static final int DELAYS_KEPT = 30;
 
   /** A lead that no heartbeat shows any more shrinks by this share of the time that passes. */
@@ -63,7 +66,11 @@ final class Prover {
   private final Surroundings surroundings;
   private final Predicate<Heartbeat.Unlogged> matters;
   private final Deque<Long> delays = new ArrayDeque<>();
-  private final Map<String, Long> reportedAt = new HashMap<>();
+  private final SequencedMap<String, Long> reportedAt = new LinkedHashMap<>();
+
+  /** The reports of the last heartbeats, since those of two publications may take turns. */
+  private final SequencedSet<Heartbeat.Unlogged> recent = new LinkedHashSet<>();
+
   private long link;
   private String history = "";
   private long sentAt = Times.BEGINNING;
@@ -170,14 +177,23 @@ final class Prover {
     history = next == null ? "" : next.history();
     followClocks(beat);
     if (beat.unlogged() instanceof List<Heartbeat.Unlogged> reports) {
-      List<String> keys = reports.stream().map(Prover::keyOf).toList();
-      reportedAt.keySet().retainAll(keys);
-      keys.forEach(key -> reportedAt.putIfAbsent(key, beat.sentAt()));
+      remember(reports, beat.sentAt());
       if (unsettled != null && Math.min(beat.committedAt(), beat.sentAt()) >= unsettled.endsAt()) {
-        settle(unsettled, beat, reports);
+        settle(unsettled, beat, List.copyOf(recent));
       }
     }
     return true;
+  }
+
+  private void remember(List<Heartbeat.Unlogged> reports, long at) {
+    for (Heartbeat.Unlogged report : reports) {
+      reportedAt.putLast(keyOf(report), reportedAt.getOrDefault(keyOf(report), at));
+      recent.addLast(report);
+    }
+    while (reportedAt.size() > reports.size() + FORMER_REPORTS) {
+      reportedAt.pollFirstEntry();
+    }
+    recent.removeIf(report -> !reportedAt.containsKey(keyOf(report)));
   }
 
   private void checkLink(

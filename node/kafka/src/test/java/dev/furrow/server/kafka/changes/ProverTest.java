@@ -48,6 +48,19 @@ class ProverTest implements Prover.Surroundings {
   }
 
   @Test
+  void theHeartbeatsOfAnotherPublicationUndoNoExcuse() {
+    Heartbeat.Unlogged own = report();
+    snapshot();
+    take(make());
+    reports.clear();
+    beat(2);
+    reports.add(own);
+    beat(1);
+
+    assertThat(isExcused(own)).isTrue();
+  }
+
+  @Test
   void aRestartAndRepeatsBreakNothing() {
     Heartbeat first = make();
     Heartbeat second = make();
