@@ -68,9 +68,11 @@ def test_the_example_serves_the_scores_of_its_notebook(client: furrow.Client) ->
     assert example["main"](client) < 1e-6
 
 
-def serve(client: furrow.Client, name: str, model: object, rows: pd.DataFrame) -> list[float | None]:
+def serve(
+    client: furrow.Client, name: str, model: object, rows: pd.DataFrame, **options: float
+) -> list[float | None]:
     client.apply({"gates": [{"model": name, "team": "risk", "checks": {"recorded": ["review"]}}]})
-    version = client.register(name, model, team="risk", features=FEATURES, sample=rows)
+    version = client.register(name, model, team="risk", features=FEATURES, sample=rows, **options)
     client.record(name, version, "review", passed=True)
     client.promote(name, version)
     return [client.score(name, borrower).score for borrower in rows["borrower"][-60:]]
@@ -108,7 +110,9 @@ def test_boosters_are_served_too(client: furrow.Client, rows: pd.DataFrame) -> N
         serve(client, "booster", light, rows), light.predict(features[-60:]), atol=1e-5
     )
     np.testing.assert_allclose(
-        serve(client, "booster", extreme, rows), extreme.inplace_predict(features[-60:]), atol=1e-5
+        serve(client, "booster", extreme, rows, missing=np.nan),
+        extreme.inplace_predict(features[-60:]),
+        atol=1e-5,
     )
 
 

@@ -13,6 +13,7 @@ import pytest
 from lightgbm import LGBMClassifier, LGBMRegressor
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
+from sklearn.discriminant_analysis import LinearDiscriminantAnalysis
 from sklearn.dummy import DummyClassifier
 from sklearn.ensemble import (
     HistGradientBoostingClassifier,
@@ -23,8 +24,8 @@ from sklearn.ensemble import (
 )
 from sklearn.frozen import FrozenEstimator
 from sklearn.impute import SimpleImputer
-from sklearn.linear_model import LinearRegression, LogisticRegression, RidgeClassifier, SGDClassifier
-from sklearn.naive_bayes import BernoulliNB
+from sklearn.linear_model import LinearRegression, LogisticRegression, Ridge, RidgeClassifier, SGDClassifier
+from sklearn.naive_bayes import BernoulliNB, GaussianNB
 from sklearn.neighbors import KNeighborsClassifier
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import (
@@ -34,12 +35,13 @@ from sklearn.preprocessing import (
     Normalizer,
     OneHotEncoder,
     OrdinalEncoder,
+    PowerTransformer,
     StandardScaler,
     TargetEncoder,
 )
 from sklearn.svm import SVC, LinearSVC
 from sklearn.tree import DecisionTreeClassifier
-from xgboost import XGBClassifier, XGBRegressor
+from xgboost import XGBClassifier, XGBRegressor, XGBRFClassifier
 
 import furrow
 from furrow._export import export
@@ -179,7 +181,7 @@ def test_a_fraction_gets_no_score_from_an_encoder_that_takes_no_unknown_category
     assert_served_as_its_own(client, make_pipeline(*steps), sample, rows[:1], accept_refusals=True)
 
     for applicant in rows.index[1:].tolist():
-        with pytest.raises(furrow.FurrowError, match="Unknown Category"):
+        with pytest.raises(furrow.FurrowError, match="the model failed on these values"):
             client.score("served", applicant)
 
 
@@ -423,7 +425,7 @@ def test_a_form_that_has_forgotten_that_code_must_be_told_it(
     elif form == "mlflow":
         mlflow.xgboost.save_model(model, forgetful := tmp_path / "model", pip_requirements=[])
 
-    with pytest.raises(ValueError, match=r"months has -999.*pass missing=-999"):
+    with pytest.raises(ValueError, match="does not say which number"):
         register(client, forgetful, CODED)
     version = client.register("served", forgetful, team="risk", features=FEATURES, sample=CODED, missing=-999)
 
@@ -445,12 +447,70 @@ def test_an_unusual_code_is_asked_about_too(client: furrow.Client, code: float, 
     )
     assert np.any(model.get_booster().inplace_predict(rows) != model.predict_proba(rows)[:, 1])
 
-    with pytest.raises(ValueError, match=f"months has {code}.*pass missing={code}"):
+    with pytest.raises(ValueError, match="does not say which number"):
         register(client, model.get_booster(), rows)
 
 
-def test_a_booster_that_split_on_such_a_number_needs_no_telling(client: furrow.Client) -> None:
-    register(client, XGBClassifier(n_estimators=5, n_jobs=1).fit(CODED, LABELS).get_booster(), CODED)
+def test_a_booster_is_asked_even_if_its_code_looks_like_any_value(client: furrow.Client) -> None:
+    booster = XGBClassifier(n_estimators=5, n_jobs=1, missing=50).fit(SAMPLE, LABELS).get_booster()
+
+    with pytest.raises(ValueError, match=r"pass missing=np\.nan if"):
+        register(client, booster)
+
+
+def stopping_early() -> XGBClassifier:
+    class Stopping(XGBClassifier):
+        def fit(self, rows: Any, labels: Any) -> Any:  # type: ignore[override]
+            return super().fit(rows, labels, eval_set=[(rows, 1 - labels)], verbose=False)
+
+    return Stopping(n_estimators=9, n_jobs=1, num_parallel_tree=2, early_stopping_rounds=3)
+
+
+def voters() -> list[tuple[str, Any]]:
+    return [("line", LogisticRegression()), ("none", "drop"), ("bayes", GaussianNB())]
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        LinearDiscriminantAnalysis(),
+        make_pipeline(KBinsDiscretizer(3, encode="ordinal"), LinearDiscriminantAnalysis()),
+        CalibratedClassifierCV(LinearDiscriminantAnalysis(), cv=2),
+        XGBRegressor(n_estimators=5, n_jobs=1, objective="reg:logistic"),
+        XGBRegressor(n_estimators=5, n_jobs=1, objective="reg:logistic", missing=3),
+        XGBRegressor(n_estimators=5, n_jobs=1, objective="binary:logistic"),
+        XGBRegressor(n_estimators=5, n_jobs=1, objective="count:poisson", num_parallel_tree=2),
+        XGBClassifier(n_estimators=5, n_jobs=1, num_parallel_tree=3, subsample=0.7),
+        XGBRFClassifier(n_estimators=5, n_jobs=1),
+        stopping_early(),
+        LGBMRegressor(n_estimators=5, n_jobs=1, verbose=-1, objective="cross_entropy"),
+        LGBMRegressor(n_estimators=5, n_jobs=1, verbose=-1, objective="cross_entropy_lambda"),
+        LGBMClassifier(n_estimators=5, n_jobs=1, verbose=-1, objective="cross_entropy"),
+        make_pipeline(PowerTransformer(), XGBClassifier(n_estimators=5, n_jobs=1)),
+        make_pipeline(StandardScaler(), PowerTransformer(), LogisticRegression()),
+        make_pipeline(PowerTransformer("box-cox"), RandomForestClassifier(3, random_state=1)),
+        VotingClassifier(voters(), voting="soft", weights=[2, 5, 1]),
+    ],
+    ids=lambda model: type(model).__name__,
+)
+def test_a_usual_credit_model_is_served(client: furrow.Client, model: Any) -> None:
+    rows = pd.DataFrame({"months": np.arange(200.0) + 1, "debt": np.arange(200.0) % 7 + 1})
+    rows.index += 31_000
+    client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
+
+    assert_served_as_its_own(client, model, rows[::2], rows, accept_refusals=True)
+
+
+@pytest.mark.parametrize(
+    "last", [Ridge(), GaussianNB(), LogisticRegression(), DecisionTreeClassifier()], ids=str
+)
+def test_a_target_encoder_may_have_learnt_a_null(client: furrow.Client, last: Any) -> None:
+    sample = SAMPLE.assign(months=SAMPLE["months"] % 3, debt=np.where(LABELS, np.nan, SAMPLE["months"] % 4))
+    sample.iloc[:10, 1] = np.nan
+    rows = pd.DataFrame({"months": [0, np.nan, 9], "debt": [np.nan, 2, 5]}, index=[920, 921, 922])
+    client.ingest("tenure@v1", rows.assign(applicant=rows.index, at=datetime.now(UTC) - timedelta(days=1)))
+
+    assert_served_as_its_own(client, make_pipeline(TargetEncoder(), last), sample, rows, accept_refusals=True)
 
 
 @pytest.mark.parametrize(

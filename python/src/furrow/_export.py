@@ -16,11 +16,13 @@ from furrow._cuts import converters, encode_targets, shape_targets
 from furrow._imputers import impute, shape_imputed
 from furrow._joins import OPSETS, calibrated, chained, give_margins, last_column
 from furrow._leaves import average_before_link, weigh_dropped_trees
-from furrow._missing import read_as_null, require_no_lost_code
+from furrow._links import lightgbm_link, lightgbm_trees, linked, xgboost_link, xgboost_trees
+from furrow._missing import read_as_null, require_code
 from furrow._nulls import refuse_nulls, trees, try_nulls
 from furrow._parts import (
-    by_position,
+    as_convertible,
     cuts_into_bins,
+    halve_margins,
     has_boosting,
     has_fine_categories,
     libraries,
@@ -32,6 +34,7 @@ from furrow._parts import (
     require_faithful,
     require_variance,
 )
+from furrow._powers import transform_powers
 from furrow._precision import (
     compare_in_doubles,
     computes_before_trees,
@@ -101,7 +104,9 @@ def export(model: object, sample: pd.DataFrame, missing: float | None = None) ->
         raise ValueError("missing is for an XGBoost model by itself; one inside a Pipeline keeps its own")
     try:
         if "xgboost" in libraries(model):
-            return _xgboost(model, list(sample.columns), missing, sample)
+            exported = _xgboost(model, list(sample.columns), missing)
+            require_code(model, missing)
+            return exported
         if "lightgbm" in libraries(model):
             return _lightgbm(model, list(sample.columns))
         if "sklearn" in libraries(model):
@@ -278,32 +283,33 @@ def _convert(model: Any, width: int, row_type: type, margins: bool = False) -> A
     from skl2onnx import convert_sklearn
     from skl2onnx.common.data_types import DoubleTensorType, FloatTensorType
     from sklearn.compose import ColumnTransformer
+    from sklearn.discriminant_analysis import LinearDiscriminantAnalysis
     from sklearn.impute import SimpleImputer
-    from sklearn.preprocessing import PolynomialFeatures, TargetEncoder
+    from sklearn.preprocessing import PolynomialFeatures, PowerTransformer, TargetEncoder
 
     doubles = row_type is np.float64
-    for_doubles = (
-        scalers() | {TargetEncoder: encode_targets, PolynomialFeatures: multiply_in_doubles}
-        if doubles
-        else {}
-    )
+    for_doubles = scalers() | {PolynomialFeatures: multiply_in_doubles} if doubles else {}
+    own = {
+        LinearDiscriminantAnalysis: halve_margins,
+        PowerTransformer: transform_powers,
+        SimpleImputer: impute,
+        TargetEncoder: encode_targets,
+    }
     # skl2onnx would wrap any classifier's scores in maps, bar a LinearSVC's, which lacks the option.
     has_maps = type(_steps(model)[-1]).__name__ != "LinearSVC" if margins else hasattr(model, "predict_proba")
     options = {"zipmap": False} if has_maps else {}
     return convert_sklearn(
-        by_position(model),
+        as_convertible(model),
         initial_types=[("X", (DoubleTensorType if doubles else FloatTensorType)([None, width]))],
         options={type(_steps(model)[-1]): options | {"raw_scores": True}} if margins else options or None,
         target_opset=dict(OPSETS),
-        custom_conversion_functions=converters() | trees() | {SimpleImputer: impute} | for_doubles,
+        custom_conversion_functions=converters() | trees() | own | for_doubles,
         custom_parsers={ColumnTransformer: parse_columns},
         custom_shape_calculators={TargetEncoder: shape_targets, SimpleImputer: shape_imputed},
     )
 
 
-def _xgboost(
-    model: Any, columns: list[str], missing: float | None = None, sample: pd.DataFrame | None = None
-) -> Exported:
+def _xgboost(model: Any, columns: list[str], missing: float | None = None) -> Exported:
     import xgboost
     from onnxmltools import convert_xgboost
 
@@ -318,20 +324,21 @@ def _xgboost(
     if missing is not None and not np.isnan(own) and missing != own:
         raise ValueError(f"the model was trained with missing={own}, and not {missing}")
     code = own if missing is None else missing
-    # Only loading a model, or its caller, sets its base_score.
-    may_have_lost_code = missing is None and np.isnan(own) and (is_booster or model.base_score is not None)
-    if may_have_lost_code and sample is not None:
-        require_no_lost_code(booster, sample)
     knows_order = booster.feature_names is not None
     if not is_booster:
         model = copy.copy(model)
         model.missing, unnamed.missing = code, np.nan
     booster.feature_names = None  # The converter knows features only as f0, f1 and so on.
     booster.feature_types = None  # It would round the thresholds of whole numbers.
-    graph = convert_xgboost(unnamed, initial_types=_row_type(columns), target_opset=_OPSET)
+    classifies = hasattr(model, "predict_proba")
+    link = xgboost_link(booster, is_regressor=not (is_booster or classifies))
+    trees, base = xgboost_trees(booster, stops_early=not is_booster) if link else (unnamed, 0)
+    graph = convert_xgboost(trees, initial_types=_row_type(columns), target_opset=_OPSET)
     weigh_dropped_trees(graph, booster)
     if not np.isnan(code):
         read_as_null(graph, code)
+    if link:
+        graph = linked(graph, link, len(columns), classifies=classifies, base=base)
     predict = partial(model.inplace_predict, missing=code) if is_booster else partial(_estimate, model)
     return replace(_exported(graph, predict), knows_order=knows_order)
 
@@ -346,14 +353,17 @@ def _lightgbm(model: Any, columns: list[str]) -> Exported:
     settings = booster.model_to_string(num_iteration=1).splitlines()
     if "is_linear=1" in settings:
         raise ValueError("a model with linear_tree would be served with other scores; train it without")
-    numbered = copy.copy(model)
-    if hasattr(model, "predict_proba"):
+    link, classifies = lightgbm_link(booster), hasattr(model, "predict_proba")
+    numbered = lightgbm_trees(booster) if link else copy.copy(model)
+    if classifies and not link:
         numbered._classes = np.arange(len(model.classes_))  # The converter fails on booleans and floats.
     graph = convert_lightgbm(numbered, initial_types=_row_type(columns), zipmap=False, target_opset=_OPSET)
     compare_in_doubles(graph, lightgbm_splits(booster))
     if "average_output" in settings:
         average_before_link(graph, booster)
     truncate_categories(graph)
+    if link:
+        graph = linked(graph, link, len(columns), classifies=classifies)
     return replace(_exported(graph, lambda rows: _estimate(model, rows)), knows_order=names[0] != "Column_0")
 
 

@@ -99,8 +99,19 @@ def _is_sparse(step: Any) -> bool:
     return any(getattr(part, "sparse_output", False) for part in parts(step))
 
 
-def by_position(model: Any) -> Any:
-    """A copy whose ColumnTransformers pick by position, since a served row has no names."""
+def halve_margins(scope: Any, operator: Any, container: Any) -> None:
+    """skl2onnx gives two classes the softmax of a discriminant and its negative, which counts it twice."""
+    model = operator.raw_operator
+    whole = model.coef_, model.intercept_
+    if len(model.classes_) == 2 and not container.get_options(model, {"raw_scores": False})["raw_scores"]:
+        model.coef_, model.intercept_ = model.coef_ / 2, model.intercept_ / 2
+    convert_as_usual(scope, operator, container)
+    model.coef_, model.intercept_ = whole
+
+
+def as_convertible(model: Any) -> Any:
+    """A copy whose ColumnTransformers pick by position, since a served row has no names, and whose votes
+    are in the form that skl2onnx takes."""
     placed = copy.deepcopy(model)
     for part in parts(placed):
         if "transformers_" in vars(part):
@@ -108,6 +119,9 @@ def by_position(model: Any) -> Any:
                 (name, step, [int(place) for place in part._transformer_to_input_indices[name]])
                 for name, step, _ in part.transformers_
             ]
+        if type(part).__name__ in ("VotingClassifier", "VotingRegressor"):
+            part.weights = None if part.weights is None else np.array(part._weights_not_none, float)
+            part.flatten_transform = False
     return placed
 
 
