@@ -735,3 +735,12 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1709](bugs/1709-unseen-statements.md) | Statements changed rows unseen |
 | [1840](bugs/1840-dealers-pause-every-team.md) | Scores of large dealers stopped every team for tenths of a second |
 | [1841](bugs/1841-broken-link-test-waits.md) | A failed trial of a link could go unnoted, and `BrokenLinkTest` ran out of time |
+| [1862](bugs/1862-python-nulls-a-new-field.md) | Python stored nulls for a field that was added while its call ran |
+| [1863](bugs/1863-left-out-member-of-a-dict.md) | Python turned a dict's left-out member into a null |
+| [1864](bugs/1864-batch-erases-unseen-values.md) | A batch erased an optional value that its staging had not seen |
+| [1865](bugs/1865-one-table-two-readings.md) | Python and the command line read one table differently |
+| [1866](bugs/1866-wrapped-word-of-deletion.md) | A word of deletion was missed if it was padded, in bytes, nested or printed |
+| [1867](bugs/1867-booster-must-be-told-its-code.md) | A booster whose code for null looked like any value was served with other scores |
+| [1868](bugs/1868-usual-credit-models-refused.md) | Seven usual models were refused |
+| [1869](bugs/1869-retried-discard-says-none.md) | A retried discard or replay of rejects said that it had done nothing |
+| [1870](bugs/1870-binary-tensors-get-no-cause.md) | A call with binary tensors was not told to send JSON |

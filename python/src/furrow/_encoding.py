@@ -14,6 +14,7 @@ import pyarrow as pa
 from tqdm.auto import tqdm
 
 from furrow._once import from_its_start
+from furrow._plain import decoded, plain, value_type
 from furrow.errors import FurrowError
 from furrow.results import Json
 
@@ -56,6 +57,8 @@ def _number(text: str) -> float | Decimal:
 def _spell(value: object) -> object:
     if isinstance(value, date):
         return value.isoformat()
+    if isinstance(value, uuid.UUID):
+        return str(value)
     if isinstance(value, timedelta):
         return f"{value // timedelta(milliseconds=1)}ms"
     if isinstance(value, Decimal):
@@ -93,7 +96,7 @@ def is_null(value: object) -> bool:
 def to_arrow(table: Table) -> pa.Table:
     if not isinstance(table, pd.DataFrame):
         whole = table if isinstance(table, pa.Table) else read_stream(table).read_all()
-        return without_views(whole).replace_schema_metadata()
+        return _without_views(whole).replace_schema_metadata()
     return pa.table({name: arrow_column(name, column) for name, column in columns_of(table).items()})
 
 
@@ -112,15 +115,11 @@ def read_answer(content: bytes) -> pa.Table:
     return pa.ipc.open_stream(content).read_all()
 
 
-def without_views(table: pa.Table) -> pa.Table:
+def _without_views(table: pa.Table) -> pa.Table:
     """Polars and Delta keep texts as views, which few of Arrow's functions take."""
     for place, field in enumerate(table.schema):
-        column = table.column(place)
-        if field.type == pa.string_view():
-            table = table.set_column(place, field.name, column.cast(pa.large_string()))
-        elif pa.types.is_dictionary(field.type) and field.type.value_type == pa.string_view():
-            texts = [one.dictionary.cast(pa.large_string()).take(one.indices) for one in column.chunks]
-            table = table.set_column(place, field.name, pa.chunked_array(texts, pa.large_string()))
+        if value_type(field.type) == pa.string_view():
+            table = table.set_column(place, field.name, decoded(table.column(place)))
     return table
 
 
@@ -158,12 +157,15 @@ def _with_periods(field: pa.Field, column: pa.ChunkedArray) -> Column:
 def arrow_column(name: str, column: Column) -> pa.ChunkedArray:
     if not isinstance(column, pd.Series):
         return column
-    _require_one_kind(name, column)
+    kinds = _one_kind(name, column)
     kind: Any = column.dtype
     if _is_zoned_category(kind):
         column = column.astype(kind.categories.dtype)  # Arrow would drop the zone.
     elif column.dtype == object and pd.api.types.infer_dtype(column) == "period":
         column = column.infer_objects()
+    elif kinds == {"UUIDs"}:
+        ids = [None if is_null(value) else value.bytes for value in column.astype(object)]
+        return pa.chunked_array([pa.array(ids, pa.binary(16)).cast(pa.uuid())])
     return pa.Table.from_pandas(column.to_frame(name), preserve_index=False)[0]
 
 
@@ -178,16 +180,16 @@ def _is_zoned_category(kind: Any) -> bool:
     return isinstance(kind, pd.CategoricalDtype) and isinstance(kind.categories.dtype, pd.DatetimeTZDtype)
 
 
-def _require_one_kind(name: str, column: Any) -> None:
+def _one_kind(name: str, column: Any) -> set[str]:
     """Arrow reads every time of such a column like the first, in its zone or as a date, and widens floats."""
     values = column.dtype.categories if isinstance(column.dtype, pd.CategoricalDtype) else column
-    if values.dtype == object:
-        kinds = {_kind_of(value) for value in values.dropna()}
-        if len(kinds) > 1:
-            raise FurrowError(
-                "bad_input",
-                f"the column {name} mixes {' and '.join(sorted(kinds))}; convert it to one of them",
-            )
+    kinds = {_kind_of(value) for value in values.dropna()} if values.dtype == object else set()
+    if len(kinds) > 1:
+        raise FurrowError(
+            "bad_input",
+            f"the column {name} mixes {' and '.join(sorted(kinds))}; convert it to one of them",
+        )
+    return kinds
 
 
 def _kind_of(value: object) -> str:
@@ -195,18 +197,19 @@ def _kind_of(value: object) -> str:
         return "times without a zone" if value.utcoffset() is None else "times with a zone"
     if isinstance(value, np.float16 | np.float32):
         return f"{8 * value.itemsize}-bit floats"
+    if isinstance(value, uuid.UUID):
+        return "UUIDs"
     return "dates" if isinstance(value, date) else "other values"
 
 
 def records(table: pa.Table) -> list[Json]:
-    columns = [by_shortest_digits(column) for column in table.columns]
-    return [without_nan(row) for row in pa.table(columns, table.column_names).to_pylist()]
+    columns = [values_of(plain(name, decoded(table[name]))) for name in table.column_names]
+    return [dict(zip(table.column_names, row, strict=True)) for row in zip(*columns, strict=True)]
 
 
-def by_shortest_digits(column: pa.ChunkedArray) -> pa.ChunkedArray:
-    """A 32-bit 0.1 is 0.1, as it is in a file or a topic, and not 0.10000000149."""
-    kind = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
-    return column.cast(kind).cast(pa.string()).cast(pa.float64()) if kind == pa.float32() else column
+def values_of(column: Column) -> list[Any]:
+    values = list(column) if isinstance(column, pd.Series) else column.to_pylist()
+    return [None if is_null(value) else value for value in values]
 
 
 def require_columns(table: pa.Table, names: list[str]) -> pa.Table:

@@ -3,58 +3,98 @@
 The frame is made flat before any value is checked or converted, and nested again only to be sent.
 """
 
+import re
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 
-from furrow._encoding import Column, arrow_column, by_shortest_digits, columns_of, is_null
+from furrow._encoding import Column, arrow_column, columns_of, is_null, values_of
+from furrow._intact import intact
+from furrow._plain import decoded, plain, value_type
+from furrow._signs import signs_of
 from furrow.errors import FurrowError
+from furrow.results import Json
 
 Place: TypeAlias = tuple[str, ...]
 
 _FLAGS = ("_deleted", "__deleted")
 _OTHER_SEPARATORS = ("_", "__", "/")
 
+# A table with paths reads these in its objects too, however those were flattened.
+_MAY_BE_READ = re.compile(r"(^|[._/])op$|_deleted$")
+
 
 @dataclass(frozen=True)
 class Flat:
-    columns: dict[Place, pa.ChunkedArray]
-    """By where a record has them, declared or not."""
-    places: dict[str, Place]
+    columns: dict[Place, Column]
+    """By where a record has them. The declared ones are plain, and the others only their signs."""
+    left_out: dict[Place, np.ndarray]
+    """For a member that only some of a column's dicts have, the rows that lack it."""
+    num_rows: int
 
-    def declared(self) -> pa.Table:
-        return pa.table({name: self.columns[at] for name, at in self.places.items() if at in self.columns})
+    def slice(self, first: int, count: int | None = None) -> "Flat":
+        rows = slice(first, None if count is None else first + count)
+        return Flat(
+            {at: column[rows] for at, column in self.columns.items()},
+            {at: lacks[rows] for at, lacks in self.left_out.items()},
+            len(range(self.num_rows)[rows]),
+        )
 
-    def nested(self) -> pa.Table:
-        record: dict[str, Any] = {}
+    def table(self) -> pa.Table | None:
+        """None if its records are nested."""
+        if any(len(at) > 1 or isinstance(column, pd.Series) for at, column in self.columns.items()):
+            return None
+        return pa.table({name: column for (name,), column in self.columns.items()})
+
+    def records(self) -> list[Json]:
+        records: list[Json] = [{} for _ in range(self.num_rows)]
         for (*outer, last), column in self.columns.items():
-            members = record
-            for step in outer:
-                members = members.setdefault(step, {})
-            members[last] = by_shortest_digits(column).combine_chunks() if outer else column
-        return pa.table({name: _as_struct(member) for name, member in record.items()})
+            for record, value in zip(records, values_of(column), strict=True):
+                _object_at(record, outer)[last] = value
+        # The inner ones go first, while the way to them is still there.
+        for *outer, last in sorted(self.left_out, key=len, reverse=True):
+            for row in np.flatnonzero(self.left_out[(*outer, last)]):
+                members = _object_at(records[row], outer)
+                if _is_blank(members.get(last)):  # A flattened column may have a value within it.
+                    members.pop(last, None)
+        return records
+
+
+def _is_blank(value: object) -> bool:
+    return all(map(_is_blank, value.values())) if isinstance(value, dict) else value is None
+
+
+def _object_at(record: Json, steps: list[str]) -> Json:
+    for step in steps:
+        record = record.setdefault(step, {})
+    return record
 
 
 def flatten(
-    rows: pd.DataFrame | pa.Table, names: Collection[str], paths: Mapping[str, str], optional: Collection[str]
+    rows: pd.DataFrame | pa.Table,
+    names: Mapping[str, str],
+    paths: Mapping[str, str],
+    optional: Collection[str],
 ) -> Flat:
-    """`names` are the declared columns, of which a row may leave out the `optional` ones."""
+    """`names` has the declared columns' types. A row may leave out the `optional` ones."""
     places = {name: tuple(paths[name].split(".")) if name in paths else (name,) for name in names}
     ways = {way for at in places.values() for way in _ways_to(at)}
     needed = {way for name, at in places.items() if name not in optional for way in [*_ways_to(at), at]}
     given = columns_of(rows)
 
     found: dict[Place, Column] = {}
+    left_out: dict[Place, np.ndarray] = {}
     objects = set()
     for name, column in given.items():
         steps = tuple(name.split("."))
         place = steps if name not in names and steps[:-1] in ways else (name,)
         if place in ways and (name not in names or _has_objects(column)):
             objects.add(place)
-        for at, inner in _spread(place, column, ways, needed, given):
+        for at, inner in _spread(place, column, ways, needed, given, left_out):
             if found.setdefault(at, inner) is not inner:
                 raise FurrowError("bad_input", f"the table has {'.'.join(at)} twice")
 
@@ -68,21 +108,43 @@ def flatten(
         if not _is_within_null(places[name], found, objects):
             _require_no_namesake(name, places, by_name, found, objects)
             _require_only_unwrapped(name, places)
-    columns = {at: arrow_column(".".join(at), column) for at, column in found.items()}
-    nulls = {at: columns.pop(at) for at in objects & columns.keys() if _is_all_null(columns[at])}
+    nulls = {at: found.pop(at) for at in objects & found.keys() if _is_all_null(found[at])}
     within_nulls = {at: nulls[way] for at in places.values() for way in _ways_to(at) if way in nulls}
-    moved = {places[name]: columns.pop((name,)) for name in by_name if places[name] not in within_nulls}
-    if values := ways & columns.keys():
+    moved = {places[name]: found.pop((name,)) for name in by_name if places[name] not in within_nulls}
+    if values := ways & found.keys():
         raise _no_object(min(values))
-    return Flat(within_nulls | columns | moved, places)
+    return Flat(_reduced(within_nulls | found | moved, places, names), left_out, len(rows))
+
+
+def _reduced(
+    columns: dict[Place, Column], places: dict[str, Place], types: Mapping[str, str]
+) -> dict[Place, Column]:
+    """The plain values of the columns that a node reads, and the signs of the others."""
+    is_nested = any(at != (name,) for name, at in places.items())
+    marks = [
+        at
+        for at in columns.keys() - places.values()
+        if at[-1] in (*_FLAGS, "__op") or (is_nested and _MAY_BE_READ.search(at[-1]))
+    ]
+    read = {at: plain(at[-1], decoded(arrow_column(".".join(at), columns[at]))) for at in marks}
+    for name, at in places.items():
+        if at in columns:
+            given = pa.table({name: arrow_column(".".join(at), columns[at])})
+            read[at] = intact(given, {name: types[name]})[0]
+    return {at: read[at] if at in read else signs_of(column) for at, column in columns.items()}
 
 
 def _spread(
-    place: Place, column: Column, ways: set[Place], needed: set[Place], given: dict[str, Column]
+    place: Place,
+    column: Column,
+    ways: set[Place],
+    needed: set[Place],
+    given: dict[str, Column],
+    left_out: dict[Place, np.ndarray],
 ) -> Iterator[tuple[Place, Column]]:
     if place in ways and _has_objects(column):
-        for step, inner in _members(place, column, needed, given):
-            yield from _spread((*place, step), inner, ways, needed, given)
+        for step, inner in _members(place, column, needed, given, left_out):
+            yield from _spread((*place, step), inner, ways, needed, given, left_out)
     else:
         yield place, column
 
@@ -150,7 +212,7 @@ def _require_no_namesake(
 def _has_objects(column: Column) -> bool:
     if isinstance(column, pd.Series):
         return column.dtype == object and any(isinstance(value, Mapping) for value in column)
-    return bool(pa.types.is_struct(column.type))
+    return bool(pa.types.is_struct(value_type(column.type)))
 
 
 def _is_all_null(column: Column) -> bool:
@@ -158,17 +220,25 @@ def _is_all_null(column: Column) -> bool:
 
 
 def _members(
-    place: Place, column: Column, needed: set[Place], given: dict[str, Column]
+    place: Place,
+    column: Column,
+    needed: set[Place],
+    given: dict[str, Column],
+    left_out: dict[Place, np.ndarray],
 ) -> Iterator[tuple[str, Column]]:
     if not isinstance(column, pd.Series):
-        yield from zip([field.name for field in column.type], column.flatten(), strict=True)
+        structs = decoded(column)
+        yield from zip([field.name for field in structs.type], structs.flatten(), strict=True)
         return
     objects = [None if is_null(value) else value for value in column]
     if not all(one is None or isinstance(one, Mapping) for one in objects):
         raise _no_object(place)
     for step in dict.fromkeys(step for one in objects for step in one or ()):
-        for row, one in enumerate(objects if (*place, step) in needed else ()):
-            if one is not None and step not in one and not _is_deletion(one, given, row):
+        lacks = left_out[(*place, str(step))] = np.array(
+            [one is not None and step not in one for one in objects]
+        )
+        for row in np.flatnonzero(lacks).tolist() if (*place, step) in needed else ():
+            if not _is_deletion(objects[row] or {}, given, row):
                 raise FurrowError(
                     "bad_input",
                     f"row {row + 1} does not name {'.'.join(place)}.{step}; give it None, or declare the"
@@ -184,9 +254,3 @@ def _is_deletion(members: Mapping[str, object], given: dict[str, Column], row: i
 
 def _no_object(place: Place) -> FurrowError:
     return FurrowError("bad_input", f"{'.'.join(place)} is no dict or struct, but a path leads into it")
-
-
-def _as_struct(member: Any) -> pa.Array:
-    if not isinstance(member, dict):
-        return member
-    return pa.StructArray.from_arrays([_as_struct(inner) for inner in member.values()], list(member))

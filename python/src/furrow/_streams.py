@@ -1,28 +1,19 @@
 """Takes a table's rows a part at a time, and encodes each part as the body of a call."""
 
 import base64
-from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
 
 import pandas as pd
 import pyarrow as pa
-import pyarrow.compute as pc
 from tqdm.auto import tqdm
 
-from furrow._encoding import (
-    BYTES_PER_PIECE,
-    Table,
-    by_shortest_digits,
-    dumps,
-    read_stream,
-    records,
-    without_views,
-)
+from furrow._encoding import BYTES_PER_PIECE, Table, dumps, read_stream
+from furrow._paths import Flat
 
 _BYTES_PER_PART = 32 << 20
 _CELLS_AS_ARROW = 500_000
 _CELLS_AS_JSON = 100_000
-_FLAGS = ("_deleted", "__deleted", "__op")
 
 
 @dataclass(frozen=True)
@@ -41,24 +32,29 @@ def parts(rows: Table) -> Iterator[pd.DataFrame | pa.Table]:
         batches, size = [], 0
         for batch in reader:
             batches.append(batch)
-            size += batch.nbytes
+            size += pa.ipc.get_record_batch_size(batch)
             if size >= _BYTES_PER_PART:
-                yield without_views(pa.Table.from_batches(batches))
+                yield pa.Table.from_batches(batches)
                 batches, size = [], 0
-        yield without_views(pa.Table.from_batches(batches, reader.schema))
+        yield pa.Table.from_batches(batches, reader.schema)
 
 
-def bodies(table: pa.Table, types: Mapping[str, str], *, is_nested: bool) -> Iterator[Body]:
-    """`types` has the declared columns. A node makes room for each of them, given or not."""
-    cast = None if is_nested else as_arrow(table, types)
-    step = max(1, (_CELLS_AS_JSON if cast is None else _CELLS_AS_ARROW) // max(len(types), table.num_columns))
-    for first in range(0, table.num_rows, step):
-        yield from _halved_to_fit((table if cast is None else cast).slice(first, step), cast is not None)
+def bodies(rows: Flat, declared: int, *, known_fields: int, is_nested: bool) -> Iterator[Body]:
+    """A node makes room for each `declared` column, given or not.
+
+    It refuses a body that names a field beyond the `known_fields`, since that column's values are not sent.
+    """
+    table = None if is_nested else rows.table()
+    cast = None if table is None else as_arrow(table)
+    step = max(1, (_CELLS_AS_JSON if cast is None else _CELLS_AS_ARROW) // max(declared, len(rows.columns)))
+    for first in range(0, rows.num_rows, step):
+        for body in _halved_to_fit((rows if cast is None else cast).slice(first, step)):
+            yield replace(body, media_type=f"{body.media_type}; known_fields={known_fields}")
 
 
-def as_arrow(table: pa.Table, types: Mapping[str, str]) -> pa.Table | None:
-    """In the types that a node takes as Arrow, or None if only JSON can spell a column."""
-    columns = {name: _as_sent(name, table[name], types) for name in table.column_names}
+def as_arrow(table: pa.Table) -> pa.Table | None:
+    """A table of plain columns as a node takes it, or None if only JSON can spell one of them."""
+    columns = {name: _as_sent(table[name]) for name in table.column_names}
     return None if any(column is None for column in columns.values()) else pa.table(columns)
 
 
@@ -67,19 +63,23 @@ def arrow_pieces(table: pa.Table, rows: int, label: str) -> Iterator[tuple[int, 
     with tqdm(total=table.num_rows, desc=label, unit=" rows", disable=None, leave=False) as bar:
         start, step = 0, max(1, min(rows, _CELLS_AS_ARROW // table.num_columns))
         for first in range(0, table.num_rows, step):
-            for body in _halved_to_fit(table.slice(first, step), True):
+            for body in _halved_to_fit(table.slice(first, step)):
                 yield start, base64.b64encode(body.content).decode()
                 start += body.rows
                 bar.update(body.rows)
 
 
-def _halved_to_fit(table: pa.Table, is_arrow: bool) -> Iterator[Body]:
-    body = _arrow_body(table) if is_arrow else Body(dumps(records(table)), "application/json", table.num_rows)
+def _halved_to_fit(table: pa.Table | Flat) -> Iterator[Body]:
+    body = _json_body(table) if isinstance(table, Flat) else _arrow_body(table)
     if table.num_rows == 1 or len(body.content) <= BYTES_PER_PIECE:
         yield body
     else:
-        yield from _halved_to_fit(table.slice(0, table.num_rows // 2), is_arrow)
-        yield from _halved_to_fit(table.slice(table.num_rows // 2), is_arrow)
+        yield from _halved_to_fit(table.slice(0, table.num_rows // 2))
+        yield from _halved_to_fit(table.slice(table.num_rows // 2))
+
+
+def _json_body(rows: Flat) -> Body:
+    return Body(dumps(rows.records()), "application/json", rows.num_rows)
 
 
 def _arrow_body(table: pa.Table) -> Body:
@@ -90,29 +90,9 @@ def _arrow_body(table: pa.Table) -> Body:
     return Body(sink.getvalue().to_pybytes(), "application/vnd.apache.arrow.stream", table.num_rows)
 
 
-def _words_of_deletion(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
-    """All that a node needs of an undeclared column, besides its name. The rest is sent as nulls."""
-    if kind in (pa.string(), pa.large_string(), pa.string_view()):
-        texts = column.cast(pa.large_string())
-        is_word = pc.match_substring_regex(texts, "^(delete|remove)d?$", ignore_case=True)
-        if pc.any(is_word).as_py():
-            return pc.if_else(is_word, texts, None).cast(pa.string())
-    return pa.chunked_array([pa.nulls(len(column))])
-
-
-def _as_sent(name: str, column: pa.ChunkedArray, types: Mapping[str, str]) -> pa.ChunkedArray | None:
-    """In one of the few types that a node takes as Arrow, or None if only JSON can spell it."""
-    kind = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
-    if pa.types.is_nested(kind):
-        return None
-    if name not in types and name not in _FLAGS:
-        return _words_of_deletion(column, kind)
-    if pa.types.is_timestamp(kind) or kind == pa.date32():
-        return column.cast(kind) if types.get(name) == "timestamp" else None
-    if pa.types.is_integer(kind) and kind != pa.uint64():
-        return column.cast(kind).cast(pa.int64())
+def _as_sent(column: pa.ChunkedArray) -> pa.ChunkedArray | None:
+    kind = column.type
     if kind in (pa.string(), pa.large_string()):
-        return column.cast(kind).cast(pa.string()) if column.nbytes < 1 << 30 else None
-    if kind in (pa.float32(), pa.float64(), pa.bool_(), pa.null()) or pa.types.is_decimal128(kind):
-        return by_shortest_digits(column.cast(kind))
-    return None
+        return column.cast(pa.string()) if column.nbytes < 1 << 30 else None
+    is_taken = kind in (pa.int64(), pa.float64(), pa.bool_(), pa.date32(), pa.null())
+    return column if is_taken or pa.types.is_timestamp(kind) or pa.types.is_decimal128(kind) else None

@@ -33,7 +33,7 @@ from furrow._folders import write_export
 from furrow._footer import require_no_header, require_no_totals
 from furrow._grouping import Grouping
 from furrow._http import Connection, path
-from furrow._intact import intact_key, intact_keys, require_intact, short_floats
+from furrow._intact import GROUP, intact, intact_key, intact_keys, short_floats
 from furrow._manifest import Features, by_name, manifest_entry, spelled, with_categories
 from furrow._once import may_be_one_shot
 from furrow._paths import flatten
@@ -302,7 +302,7 @@ class Client:
         outline = self.post(path("training-sets"), order)
         known = datetime.fromisoformat(outline["snapshot"])
         at = datetime.fromisoformat(event_time) if isinstance(event_time, str) else event_time or known
-        table = pa.table({outline["entity_column"]: keys}) if isinstance(keys, Sequence) else to_arrow(keys)
+        table = _keys_as_table(outline["entity_column"], keys)
         if "event_time" in table.column_names:
             raise ValueError("the keys have a column event_time; drop it, or build a training set")
         timed = table.append_column("event_time", pa.repeat(at.isoformat(), table.num_rows))
@@ -316,10 +316,9 @@ class Client:
         marks = {"_simulated", "_stale", "_degraded", "_gone", "_unknown_entity"}
         if clashes := {*names, *marks} & set(table.column_names):
             raise ValueError(f"the labels already have the columns {sorted(clashes)}")
-        keys = _label_columns(table, outline["entity_column"], outline["inputs"])
-        types = _label_types(outline["entity_column"], outline["inputs"])
+        keys = _label_columns(table, outline["entity_column"], _types(outline["inputs"]))
         route, pinned = path("training-sets", "rows"), order | {"snapshot": outline["snapshot"]}
-        if outline.get("takes_arrow") and (cast := as_arrow(keys, types)) is not None:
+        if outline.get("takes_arrow") and (cast := as_arrow(keys)) is not None:
             groups = Grouping(cast[outline["entity_column"]])
             encoded = arrow_pieces(groups.applied(cast), outline["max_rows"], label)
             asks = ((start, {"arrow_labels": piece}) for start, piece in encoded)
@@ -394,11 +393,11 @@ class Client:
         if clashes := set(names) & set(table.column_names):
             raise ValueError(f"the keys already have the columns {sorted(clashes)}")
         types = {outline["entity_column"]: "string"} | _types(outline["inputs"])
-        require_intact(table, types)
+        plain = intact(require_columns(table, list(types)), types)
         size = min(outline["max_rows"], _CELLS_PER_REQUEST // len(types))
-        given = pieces(require_columns(table, list(types)), size, "Score set")
-        require_no_header(outline["entity_column"], table[outline["entity_column"]])
-        require_no_totals(keys, table[outline["entity_column"]])
+        given = pieces(plain, size, "Score set")
+        require_no_header(outline["entity_column"], plain[outline["entity_column"]])
+        require_no_totals(keys, plain[outline["entity_column"]])
         added = self._scores(order, ((start, {"keys": piece}) for start, piece in given))
         whole = pa.Table.from_arrays(table.columns + added.columns, table.column_names + added.column_names)
         return parse(ScoreSet, order | {"table": whole})
@@ -466,8 +465,8 @@ class Client:
         of `sample`, and copies of some with nulls, and refuses the model unless its scores match the
         library's own. A null that the library does not score is refused in serving too.
         `reasons` has a `baseline`, `codes` and `adverse`, as in a model file.
-        `missing` is the number that XGBoost was trained to read as null, which a booster or a saved
-        model has forgotten.
+        `missing` is the number that XGBoost was trained to read as null, or NaN for none. A booster or a
+        saved model has forgotten it, and needs it.
         """
         manifest = by_name(features)
         exported = export(model, sample[list(manifest)], missing)
@@ -504,7 +503,8 @@ class Client:
         body = {}
         if holdout is not None:
             needed = self.get(route + "/holdout")
-            labels = _label_columns(to_arrow(holdout), needed["entity_column"], needed["fields"])
+            types = _types(needed["fields"]) | dict.fromkeys(needed.get("groups", ()), GROUP)
+            labels = _label_columns(to_arrow(holdout), needed["entity_column"], types)
             body["holdout"] = records(labels)
         return parse(GateRun, self._cluster.post(route + "/gate-runs", body, wait=_LONG_WAIT))
 
@@ -689,16 +689,10 @@ class Client:
         self, target: str, rows: Table, count: Callable[[int], None] = lambda _: None
     ) -> Iterator[Body]:
         described = self.get(path("tables", target))
-        schema, omissible = described["schema"], described["omissible"]
-        keys = filter(None, [*schema.get("key_parts", [schema["entity_column"]]), schema.get("id_column")])
-        times = {schema["time_column"]: "timestamp", "available_at": "timestamp"}
-        types = times | _types(schema["fields"]) | dict.fromkeys(keys, "string")
-        paths = schema.get("paths", {})
         for part in parts(rows):
             count(len(part))
-            flat = flatten(part, types, paths, omissible["optional"] + omissible["awaited"])
-            require_intact(flat.declared(), types)
-            yield from bodies(flat.nested(), types, is_nested=bool(paths))
+            # A stream's part may have taken hours to come.
+            yield from _bodies_of(part, described if part is rows else self.get(path("tables", target)))
 
     def _send_rows(
         self, route: str, unsent: Iterator[Body], label: str, *, in_order: bool = True
@@ -769,14 +763,27 @@ def _advice_for_exports(knows_order: bool) -> Iterator[None]:
         raise
 
 
-def _label_columns(labels: pa.Table, entity_column: str, fields: list[Json]) -> pa.Table:
-    types = _label_types(entity_column, fields)
-    require_intact(labels, types)
-    return require_columns(labels, list(types))
+def _bodies_of(rows: pd.DataFrame | pa.Table, described: Json) -> Iterator[Body]:
+    schema, omissible = described["schema"], described["omissible"]
+    keys = filter(None, [*schema.get("key_parts", [schema["entity_column"]]), schema.get("id_column")])
+    times = {schema["time_column"]: "timestamp", "available_at": "timestamp"}
+    types = times | _types(schema["fields"]) | dict.fromkeys(keys, "string")
+    paths = schema.get("paths", {})
+    flat = flatten(rows, types, paths, omissible["optional"] + omissible["awaited"])
+    return bodies(flat, len(types), known_fields=len(schema["fields"]), is_nested=bool(paths))
 
 
-def _label_types(entity_column: str, fields: list[Json]) -> dict[str, str]:
-    return {entity_column: "string", "event_time": "timestamp"} | _types(fields)
+def _keys_as_table(entity_column: str, keys: Sequence[int | str] | Table) -> pa.Table:
+    if isinstance(keys, str | bytes | bytearray):
+        raise TypeError(f"keys must be a list or a table, not one {type(keys).__name__}; pass [{keys!r}]")
+    if isinstance(keys, Sequence):
+        return to_arrow(pd.Series(keys, dtype=object).to_frame(entity_column))
+    return to_arrow(keys)
+
+
+def _label_columns(labels: pa.Table, entity_column: str, fields: dict[str, str]) -> pa.Table:
+    types = {entity_column: "string", "event_time": "timestamp"} | fields
+    return intact(require_columns(labels, list(types)), types)
 
 
 def _types(fields: list[Json]) -> dict[str, str]:

@@ -19,6 +19,7 @@ paths:
                 properties:
                   entity_column: {type: string}
                   entities: {type: array, items: {type: string}, description: Which of the labels' fields are keys of other entity types.}
+                  groups: {type: array, items: {type: string}, description: 'Which of them only name groups, and take any single value.'}
                   fields: {type: array, items: {$ref: '#/components/schemas/Field'}}
   /v1/models/{name}/versions/{version}/gate-runs:
     post:

@@ -44,7 +44,8 @@ public enum Level {
    * time keeps its streams' lag. An export asks the shards what it lacks, and no new source is
    * named {@code decisions}. A change feed's proof, breaks and key are in the catalog, its stamps
    * have a key, and its values are marked during a reset. A purge searches undeclared fields, the
-   * leader bounds erasures, and the shards try a patch's revert.
+   * leader bounds erasures, and the shards try a patch's revert. The catalog has the fields that a
+   * pending load leaves out. A replay or discard of rejects keeps its answer.
    */
   V0_7(7);
 

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,11 @@ final class GateCommand extends Subcommand {
   /** In Base64, this still fits one request. */
   private static final long MAX_HOLDOUT_BYTES = 10 << 20;
 
-  private record Columns(String entityColumn, List<String> entities, List<Field> fields) {}
+  private record Columns(
+      String entityColumn,
+      List<String> entities,
+      @Nullable List<String> groups,
+      List<Field> fields) {}
 
   /** Exactly one of the two. */
   static final class Verdict {
@@ -90,6 +95,7 @@ final class GateCommand extends Subcommand {
             columns.fields(),
             files.timeRules(TimeRules.STRICT, client()),
             files.csv());
+    labels.takeAsGroups(Objects.requireNonNullElse(columns.groups(), List.of()));
     labels.notes().forEach(output()::note);
     List<RowBatch> batches = new ArrayList<>();
     labels.read(

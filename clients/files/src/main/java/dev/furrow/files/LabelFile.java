@@ -26,6 +26,7 @@ public final class LabelFile {
   private final TableSchema schema;
   private final List<String> keyFields;
   private final CsvOptions options;
+  private List<String> groups = List.of();
 
   /**
    * @param keyFields those of the fields that hold the keys of other entity types
@@ -56,6 +57,11 @@ public final class LabelFile {
             0, "labels", entityColumn, null, timeColumn, fields, timeRules, Duration.ZERO);
     this.keyFields = keyFields;
     this.options = options;
+  }
+
+  /** See {@link RowReader#withGroups}. */
+  public void takeAsGroups(List<String> fields) {
+    groups = fields;
   }
 
   /** What the user should hear of, such as files that were skipped. */
@@ -126,7 +132,8 @@ public final class LabelFile {
     // JSON may leave out its nulls, so there a column is absent only if no file at all names it.
     List<String> absent = new ArrayList<>(schema.fields().stream().map(Field::name).toList());
     for (InputFile file : files) {
-      try (RowFile rows = RowFile.open(file, RowReader.forLabels(schema, keyFields), options)) {
+      RowReader reader = RowReader.forLabels(schema, keyFields).withGroups(groups);
+      try (RowFile rows = RowFile.open(file, reader, options)) {
         if (file.format() != Format.JSON_LINES) {
           requireNoneOf(rows.absentFields(), file);
         }

@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one column of a Parquet file reaches its cell.
@@ -31,7 +32,10 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
     void move(ParquetValues from, int row, Cell to);
   }
 
-  static ParquetColumn of(Duck.Column column, boolean isHalf, Cell cell, Nulls nulls) {
+  /**
+   * @param note null unless an Arrow program wrote the file
+   */
+  static ParquetColumn of(Duck.Column column, @Nullable ArrowNote note, Cell cell, Nulls nulls) {
     String name = values(column, nulls);
     String type = column.type();
     if (type.endsWith("]") || type.startsWith("STRUCT") || type.startsWith("MAP")) {
@@ -49,7 +53,7 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
               cell,
               (from, row, to) -> {
                 float value = (float) from.real(row);
-                if (isHalf) {
+                if (note == ArrowNote.HALF_FLOAT) {
                   to.float16(value);
                 } else {
                   to.float32(value);
@@ -60,16 +64,22 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
       case "BOOLEAN" ->
           new ParquetColumn(
               name + "::BIGINT", cell, (from, row, to) -> to.bool(from.whole(row) != 0));
-      case "TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ_NS" -> ofTimes(name, type, cell, Cell::instant);
+      case "TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ_NS" ->
+          ofTimes(name, type, note, cell, Cell::instant);
       case "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS" ->
           ofTimes(
               name,
               type,
+              note,
               cell,
               (to, time) -> to.localTime(LocalDateTime.ofInstant(time, ZoneOffset.UTC)));
       case "DATE" ->
           ofTimes(
-              name, type, cell, (to, time) -> to.date(LocalDate.ofInstant(time, ZoneOffset.UTC)));
+              name,
+              type,
+              note,
+              cell,
+              (to, time) -> to.date(LocalDate.ofInstant(time, ZoneOffset.UTC)));
       default ->
           new ParquetColumn(
               type.equals("BLOB") ? "decode(" + name + ")" : name + "::VARCHAR",
@@ -122,11 +132,21 @@ record ParquetColumn(String expression, Cell cell, Transfer transfer) {
 
   /** Left to itself, DuckDB would round nanoseconds, and give null for an infinite time. */
   private static ParquetColumn ofTimes(
-      String values, String type, Cell cell, BiConsumer<Cell, Instant> put) {
+      String values,
+      String type,
+      @Nullable ArrowNote note,
+      Cell cell,
+      BiConsumer<Cell, Instant> put) {
     boolean nanos = type.endsWith("_NS");
+    // Arrow has no infinite time. What DuckDB takes for those are the first and last of pandas.
+    String endless =
+        nanos && note != null
+            ? "CASE WHEN %s::VARCHAR = 'infinity' THEN %d ELSE -%2$d END"
+                .formatted(values, INFINITE - 1)
+            : Long.toString(INFINITE);
     String expression =
-        "CASE WHEN %1$s IS NOT NULL THEN coalesce(epoch_%3$s(%1$s), %2$d) END"
-            .formatted(values, INFINITE, nanos ? "ns" : "us");
+        "CASE WHEN %1$s IS NOT NULL THEN coalesce(epoch_%3$s(%1$s), %2$s) END"
+            .formatted(values, endless, nanos ? "ns" : "us");
     return new ParquetColumn(
         expression,
         cell,

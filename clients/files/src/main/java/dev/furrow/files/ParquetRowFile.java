@@ -12,10 +12,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rows from Parquet, which DuckDB decodes a chunk at a time. */
@@ -148,28 +148,49 @@ final class ParquetRowFile extends RowFile {
 
   /** It reads the column once more, unless the table's {@code ignore} lists it. */
   private void noteWordsOfDeletion(Duck duck, String relation, String name, Duck.Column column) {
-    if (!column.type().equals("VARCHAR")
-        || reader.cell(RowReader.DELETED) == null
-        || reader.schema().ignoredNames().contains(name)) {
+    if (reader.cell(RowReader.DELETED) == null || reader.schema().ignoredNames().contains(name)) {
       return;
     }
-    List<String> words = UndeclaredNames.WORDS_OF_DELETION;
-    String rows =
-        "(SELECT 1 FROM %s WHERE strlen(%s) < 8 AND lower(%2$s) IN (%s) LIMIT 1)"
-            .formatted(
-                relation,
-                Duck.identifier(column.name()),
-                words.stream().map(Duck::literal).collect(joining(", ")));
     try {
-      if (duck.count(rows) > 0) {
-        operations.add(
-            Objects.requireNonNull(UndeclaredNames.sayingDelete(name, words.getFirst())));
+      String tests =
+          sayingDelete(duck, relation, Duck.identifier(column.name()), column.type())
+              .collect(joining(" OR "));
+      if (!tests.isEmpty()
+          && duck.count("(SELECT 1 FROM %s WHERE %s LIMIT 1)".formatted(relation, tests)) > 0) {
+        operations.add(UndeclaredNames.withWordOfDeletion(name));
       }
     } catch (FurrowException e) {
       throw FurrowException.badInput(
           "the column %s may mark deletions, and can't be read: %s. If it does not, list it under `ignore` in the definition"
               .formatted(name, e.getMessage()));
     }
+  }
+
+  /** A condition for each text in a value, however deep it lies, unless in a list. */
+  private static Stream<String> sayingDelete(
+      Duck duck, String relation, String value, String type) {
+    String test = "regexp_matches(%s, %s)";
+    String pattern = Duck.literal(UndeclaredNames.TEXT_OF_DELETION);
+    if (type.startsWith("STRUCT") && type.endsWith(")")) {
+      return duck.columns("(SELECT unnest(%s) FROM %s)".formatted(value, relation)).stream()
+          .flatMap(
+              member ->
+                  sayingDelete(
+                      duck,
+                      relation,
+                      "struct_extract(%s, %s)".formatted(value, Duck.literal(member.name())),
+                      member.type()));
+    }
+    if (type.startsWith("MAP") && type.endsWith(", VARCHAR)")) {
+      return Stream.of(
+          "list_bool_or([%s FOR item IN map_values(%s)])"
+              .formatted(test.formatted("item", pattern), value));
+    }
+    return switch (type) {
+      case "VARCHAR", "JSON" -> Stream.of(test.formatted(value + "::VARCHAR", pattern));
+      case "BLOB" -> Stream.of(test.formatted("try(decode(" + value + "))", pattern));
+      default -> Stream.empty();
+    };
   }
 
   @Override

@@ -105,8 +105,7 @@ final class ParquetSource {
 
   ParquetColumn bind(int index, Duck.Column column, Cell cell, Nulls nulls) {
     requirePlain(stored.get(index));
-    boolean isHalf = arrowNotes.get(stored.get(index).name()) == ArrowNote.HALF_FLOAT;
-    return ParquetColumn.of(column, isHalf, cell, nulls);
+    return ParquetColumn.of(column, arrowNotes.get(stored.get(index).name()), cell, nulls);
   }
 
   /** As {@link #relation}, for a caller that keeps every column. */

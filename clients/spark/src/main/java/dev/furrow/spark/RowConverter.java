@@ -25,6 +25,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.util.MapData;
+import org.apache.spark.sql.types.BinaryType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.MapType;
@@ -133,21 +135,48 @@ final class RowConverter {
     undeclared.check(names, leftOut);
     for (String name : ignored) {
       int index = frame.fieldIndex(name);
-      if (frame.apply(name).dataType() instanceof StringType) {
-        columns.add(
-            new Column(index, row -> refuseWord(undeclared, name, row.getUTF8String(index))));
+      DataType type = frame.apply(name).dataType();
+      if (hasTexts(type) && !reader.schema().ignoredNames().contains(name)) {
+        List<String> sign = List.of(UndeclaredNames.withWordOfDeletion(name));
+        // It comes after the declared columns, so the reader knows of a deletion by then.
+        Consumer<InternalRow> refuser =
+            row -> {
+              if (saysDelete(row.get(index, type), type) && !reader.isDeletion()) {
+                undeclared.check(sign, new BitSet());
+              }
+            };
+        columns.add(new Column(index, refuser));
       }
     }
   }
 
-  /** It comes after the declared columns, so the reader knows of a deletion by then. */
-  private void refuseWord(UndeclaredNames undeclared, String name, UTF8String text) {
-    if (text.numBytes() > 0
-        && UndeclaredNames.maySayDelete(text.numBytes(), text.getByte(0))
-        && !reader.isDeletion()) {
-      String sign = UndeclaredNames.sayingDelete(name, text.toString());
-      undeclared.check(Stream.ofNullable(sign).toList(), new BitSet());
+  private static boolean hasTexts(DataType type) {
+    return type instanceof StringType
+        || type instanceof BinaryType
+        || type instanceof StructType
+        || type instanceof MapType;
+  }
+
+  /** A list's items have operations of their own. */
+  private static boolean saysDelete(Object value, DataType type) {
+    if (value instanceof InternalRow members && type instanceof StructType struct) {
+      return IntStream.range(0, struct.size())
+          .filter(i -> !members.isNullAt(i))
+          .anyMatch(
+              i -> {
+                DataType inner = struct.fields()[i].dataType();
+                return saysDelete(members.get(i, inner), inner);
+              });
     }
+    if (value instanceof MapData entries && type instanceof MapType map) {
+      return Stream.of(entries.valueArray().toObjectArray(map.valueType()))
+          .anyMatch(item -> saysDelete(item, map.valueType()));
+    }
+    Object read = value instanceof byte[] bytes ? UTF8String.fromBytes(bytes) : value;
+    return read instanceof UTF8String text
+        && text.numBytes() > 0
+        && UndeclaredNames.maySayDelete(text.numBytes(), text.getByte(0))
+        && UndeclaredNames.saysDelete(text.toString());
   }
 
   private static void findOperations(String path, DataType type, List<String> found) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
@@ -125,6 +126,19 @@ class SparkWriterTest {
     Dataset<Row> worded = rows.selectExpr("*", "'DELETE' AS action");
     assertThatThrownBy(() -> write(worded, "2026-03-01", "2026-03-02"))
         .hasStackTraceContaining("'action' (with a value such as delete) may say");
+  }
+
+  @Test
+  void aWordOfDeletionIsFoundInBytesStructsAndMaps() {
+    for (String shape :
+        List.of("binary('%s')", "named_struct('a', named_struct('b', '%s  '))", "map(1, '%s')")) {
+      String[] row = {"-3 as borrower", "5.0 as debt", "'A' as band", shape + " as meta"};
+      patch(Stream.of(row).map(one -> one.formatted("insert")).toArray(String[]::new));
+      assertThatThrownBy(
+              () ->
+                  patch(Stream.of(row).map(one -> one.formatted("DELETE")).toArray(String[]::new)))
+          .hasStackTraceContaining("'meta' (with a value such as delete) may say");
+    }
   }
 
   @Test

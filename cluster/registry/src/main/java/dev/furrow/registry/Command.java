@@ -221,6 +221,9 @@ public sealed interface Command {
   /** Says that a record was not in the partition that {@code keyed_by_entity} promises. */
   record ReportMisKeying(int tableId) implements Internal {}
 
+  /** From level 7 on, says that a load's rows leave out these fields, before they are stored. */
+  record ReportLeftOut(long loadId, List<Integer> fields) implements Internal {}
+
   /**
    * Says that rows have these fields, before they are stored.
    *
@@ -378,6 +381,17 @@ public sealed interface Command {
           Erasure.digestOf(cluster.createdAt(), key),
           ErasureRules.withoutKey(reason, key),
           newestEvent);
+    }
+  }
+
+  /**
+   * From level 7 on, keeps the answer to an act outside the registry under its idempotency key.
+   * Yields {@link Result.Kept}, with the first attempt's.
+   */
+  record KeepAnswer(String json) implements Command {
+    @Override
+    public Object request() {
+      return new KeepAnswer("");
     }
   }
 

@@ -46,15 +46,31 @@ final class FieldRules {
             ? known.minus(command.fields(), deliberation.time)
             : known
                 .stagedBy(command.loadId(), command.fields())
-                .keepingLoads(id -> deliberation.catalog.load(id).pending()));
+                .keepingLoads(id -> isPending(deliberation.catalog, id)));
     return deliberation.done();
+  }
+
+  static Result report(Deliberation deliberation, Command.ReportLeftOut command) {
+    Catalog catalog = deliberation.catalog;
+    save(
+        deliberation,
+        catalog
+            .unnamedFields(catalog.load(command.loadId()).tableId())
+            .withLeftOut(command.loadId(), command.fields())
+            .keepingLoads(id -> isPending(catalog, id)));
+    return deliberation.done();
+  }
+
+  private static boolean isPending(Catalog catalog, long loadId) {
+    return catalog.findLoad(loadId) instanceof Load load && load.pending();
   }
 
   static void notePublished(Deliberation deliberation, Load load) {
     UnnamedFields known = deliberation.catalog.unnamedFields(load.tableId());
     if (known.staged().get(load.id()) instanceof List<Integer> named) {
-      save(deliberation, known.minus(named, deliberation.time).keepingLoads(id -> id != load.id()));
+      known = known.minus(named, deliberation.time);
     }
+    save(deliberation, known.keepingLoads(id -> id != load.id()));
   }
 
   /** Declares what release 0.3.0 had learnt, so that the rows that it took plainly still pass. */

@@ -190,6 +190,7 @@ final class RememberedResults {
       case Result.Recorded recorded -> recorded.acceptedAt();
       case Result.Moved moved -> moved.acceptedAt();
       case Result.Overridden overridden -> overridden.acceptedAt();
+      case Result.Kept kept -> kept.acceptedAt();
       case Result.Refused _, Result.Answers _ -> Times.NEVER;
     };
   }

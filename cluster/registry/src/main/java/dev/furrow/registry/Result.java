@@ -81,6 +81,8 @@ public sealed interface Result {
 
   record Overridden(@Micros long acceptedAt, @Micros long until) implements Result {}
 
+  record Kept(@Micros long acceptedAt, String json) implements Result {}
+
   /** The answers to idempotency keys, for {@link Command.RestoreCluster}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Answers(byte[] encoded) implements Result {}

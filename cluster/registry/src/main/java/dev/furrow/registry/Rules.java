@@ -111,6 +111,7 @@ final class Rules {
       case Command.ReportFeedKey report -> FeedBreaks.report(deliberation, report);
       case Command.ReportMisKeying report -> PlacementRules.report(deliberation, report);
       case Command.ReportNamedFields report -> FieldRules.report(deliberation, report);
+      case Command.ReportLeftOut report -> FieldRules.report(deliberation, report);
       case Command.ReportSparseField report -> GapRules.report(deliberation, report);
       case Command.ReportUsualFields report -> PlacementRules.report(deliberation, report);
       case Command.ReportTrialPassed report -> PlacementRules.report(deliberation, report);
@@ -156,6 +157,7 @@ final class Rules {
           ErasureRules.movePurges(deliberation, all -> all.leaveNodes(instant, deliberation.time));
       case Command.FinishPurge(long instant) ->
           ErasureRules.movePurges(deliberation, all -> all.finish(instant));
+      case Command.KeepAnswer(String json) -> new Result.Kept(deliberation.time, json);
       case Command.Note note -> AccessRules.note(deliberation, note);
     };
   }

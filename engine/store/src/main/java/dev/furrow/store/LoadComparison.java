@@ -1,5 +1,6 @@
 package dev.furrow.store;
 
+import dev.furrow.core.Times;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +41,11 @@ public record LoadComparison(
    * How one field differs.
    *
    * @param streamedChanged the part of {@code changed} whose visible row was streamed
+   * @param newestErased when the newest value that would become null was accepted or published, or
+   *     {@link Times#BEGINNING} if none would
    */
   public record FieldDifference(
-      int field, long changed, long streamedChanged, List<Example> examples) {}
+      int field, long changed, long streamedChanged, long newestErased, List<Example> examples) {}
 
   /** A changed value. The id and values are as in {@link RowVersion}. */
   public record Example(

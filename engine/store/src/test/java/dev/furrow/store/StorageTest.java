@@ -330,7 +330,7 @@ class StorageTest {
           harness.store.compare(TABLE, load, harness.sight(), new TimeRange(3, 10));
 
       var example = new LoadComparison.Example("1", 5, 0L, 1L, 99L);
-      var field = new LoadComparison.FieldDifference(0, 1, 1, List.of(example));
+      var field = new LoadComparison.FieldDifference(0, 1, 1, Times.BEGINNING, List.of(example));
       assertThat(found)
           .isEqualTo(
               new LoadComparison(5, 0, 2, 1, 1, 2, 0, 0, 0, List.of(), 3, 1, 1, 1, List.of(field)));

@@ -24,27 +24,31 @@ import java.util.stream.Stream;
  * @param staged by pending load, those of them that it has
  * @param suspected by optional field, the acceptance times at which it was probably misspelt: no
  *     row had named it, and some had names that the table does not declare
+ * @param leftOut by pending load, the optional fields that it leaves out, and so may not erase
  */
 public record UnnamedFields(
     int tableId,
     List<Integer> fields,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsRows,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Long, List<Integer>> staged,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, TimeRange> suspected) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, TimeRange> suspected,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Long, List<Integer>> leftOut) {
   public UnnamedFields {
     fields = List.copyOf(fields);
     suspected =
         Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(suspected, Map.of())));
     staged =
         Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(staged, Map.of())));
+    leftOut =
+        Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(leftOut, Map.of())));
   }
 
   public static UnnamedFields none(int tableId) {
-    return new UnnamedFields(tableId, List.of(), false, Map.of(), Map.of());
+    return new UnnamedFields(tableId, List.of(), false, Map.of(), Map.of(), Map.of());
   }
 
   public static UnnamedFields beforeAnyRow(int tableId, List<Integer> fields) {
-    return new UnnamedFields(tableId, fields, !fields.isEmpty(), Map.of(), Map.of());
+    return new UnnamedFields(tableId, fields, !fields.isEmpty(), Map.of(), Map.of(), Map.of());
   }
 
   /** Whether any row of this load, or of none, would be news. */
@@ -59,7 +63,7 @@ public record UnnamedFields(
   }
 
   public UnnamedFields plus(List<Integer> added) {
-    return new UnnamedFields(tableId, union(fields, added), awaitsRows, staged, suspected);
+    return new UnnamedFields(tableId, union(fields, added), awaitsRows, staged, suspected, leftOut);
   }
 
   /** After rows that have these. */
@@ -74,7 +78,8 @@ public record UnnamedFields(
         fields.stream().filter(field -> !gone.contains(field)).toList(),
         false,
         staged,
-        ended);
+        ended,
+        leftOut);
   }
 
   /** Those that rows with undeclared names would bring under suspicion. */
@@ -94,19 +99,31 @@ public record UnnamedFields(
   public UnnamedFields suspecting(Table table, long time) {
     Map<Integer, TimeRange> next = new TreeMap<>(suspected);
     unsuspected(table).forEach(field -> next.put(field, new TimeRange(time, Times.NEVER)));
-    return new UnnamedFields(tableId, fields, awaitsRows, staged, next);
+    return new UnnamedFields(tableId, fields, awaitsRows, staged, next, leftOut);
   }
 
   public UnnamedFields stagedBy(long loadId, List<Integer> named) {
     Map<Long, List<Integer>> next = new TreeMap<>(staged);
     next.merge(loadId, named, UnnamedFields::union);
-    return new UnnamedFields(tableId, fields, awaitsRows, next, suspected);
+    return new UnnamedFields(tableId, fields, awaitsRows, next, suspected, leftOut);
   }
 
   public UnnamedFields keepingLoads(LongPredicate isPending) {
     Map<Long, List<Integer>> next = new TreeMap<>(staged);
     next.keySet().removeIf(id -> !isPending.test(id));
-    return new UnnamedFields(tableId, fields, awaitsRows, next, suspected);
+    Map<Long, List<Integer>> lacked = new TreeMap<>(leftOut);
+    lacked.keySet().removeIf(id -> !isPending.test(id));
+    return new UnnamedFields(tableId, fields, awaitsRows, next, suspected, lacked);
+  }
+
+  public List<Integer> leftOutBy(long loadId) {
+    return leftOut.getOrDefault(loadId, List.of());
+  }
+
+  public UnnamedFields withLeftOut(long loadId, List<Integer> lacked) {
+    Map<Long, List<Integer>> next = new TreeMap<>(leftOut);
+    next.merge(loadId, lacked, UnnamedFields::union);
+    return new UnnamedFields(tableId, fields, awaitsRows, staged, suspected, next);
   }
 
   private static List<Integer> union(List<Integer> some, List<Integer> others) {

@@ -147,7 +147,7 @@ abstract class Converter {
       set(Decimals.wholeText(value));
     }
 
-    private void set(String spelt) {
+    final void set(String spelt) {
       text(spelt.getBytes(UTF_8), 0, spelt.length());
     }
 
@@ -158,6 +158,38 @@ abstract class Converter {
         throw Cell.bad(
             numeral, "is a floating-point number too large to be exact; export the column as text");
       }
+    }
+  }
+
+  /** The name of a holdout's group, for which any single value will do. */
+  static final class Group extends Textual {
+    Group(Row.Text target, int maxBytes, boolean[] present, int field) {
+      super(target, maxBytes, present, field);
+    }
+
+    @Override
+    void decimal(BigDecimal value) {
+      set(value.stripTrailingZeros().toPlainString());
+    }
+
+    @Override
+    void bool(boolean value) {
+      set(Boolean.toString(value));
+    }
+
+    @Override
+    void instant(Instant value) {
+      set(value.toString());
+    }
+
+    @Override
+    void localTime(LocalDateTime value) {
+      set(value.toString());
+    }
+
+    @Override
+    void date(LocalDate value) {
+      set(value.toString());
     }
   }
 

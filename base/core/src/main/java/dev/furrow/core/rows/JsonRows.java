@@ -479,7 +479,7 @@ public final class JsonRows {
   private void skipUndeclared(String path, JsonParser parser) {
     noteUndeclared(path);
     if (parser.nextToken() == JsonToken.START_OBJECT) {
-      findOperations(shortened(path), parser);
+      findOperations(path, shortened(path), parser);
     } else if (parser.currentToken() == JsonToken.VALUE_STRING) {
       noteText(path, parser.getString());
     } else {
@@ -488,7 +488,7 @@ public final class JsonRows {
   }
 
   private void noteText(String name, String text) {
-    String sign = UndeclaredNames.sayingDelete(name, text);
+    String sign = ignored.contains(name) ? null : UndeclaredNames.sayingDelete(name, text);
     if (sign != null) {
       noteInRow(sign);
       // The next row may have the same names and another text.
@@ -497,13 +497,15 @@ public final class JsonRows {
   }
 
   /** Skips an object. An operation in a list is that of an item, and not the row's. */
-  private void findOperations(String path, JsonParser parser) {
+  private void findOperations(String outermost, String path, JsonParser parser) {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       if (UndeclaredNames.OPERATIONS.contains(name)) {
         noteInRow(path + "." + name);
       }
       if (parser.nextToken() == JsonToken.START_OBJECT) {
-        findOperations(shortened(path + "." + name), parser);
+        findOperations(outermost, shortened(path + "." + name), parser);
+      } else if (parser.currentToken() == JsonToken.VALUE_STRING && !ignored.contains(outermost)) {
+        noteText(outermost, parser.getString());
       } else {
         parser.skipChildren();
       }

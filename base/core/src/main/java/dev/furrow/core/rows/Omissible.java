@@ -10,25 +10,21 @@ import java.util.stream.Stream;
  * @param optional those that the definition says so of
  * @param awaited those that were added later, and that no row has named yet
  * @param presumed the optional ones that only an upgrade made so. A posted row may lack them only
- *     where that erases no value. The same holds for all in a batch that {@link #keepingValues}.
+ *     where that erases no value. The same holds for all {@linkplain #inLoad in a load}.
  * @param checksNames whether {@link UndeclaredNames} are refused, as they are from level 6 on
  */
 public record Omissible(
     List<String> optional, List<String> awaited, List<String> presumed, boolean checksNames) {
   /**
-   * A load's nulls stand for the truth throughout its range, so it awaits and presumes no field.
+   * A load's nulls stand for the truth throughout its range, so it awaits no field, and may leave
+   * out only those that the definition says so of, where that erases no value.
    *
    * @param covered how many fields the table had when it began
    */
   public Omissible inLoad(TableSchema schema, int covered) {
     Stream<String> declared = optional.stream().filter(name -> !presumed.contains(name));
     Stream<String> later = schema.fields().stream().skip(covered).map(Field::name);
-    return new Omissible(
-        Stream.concat(declared, later).toList(), List.of(), List.of(), checksNames);
-  }
-
-  /** For a batch that replaces rows. */
-  public Omissible keepingValues() {
-    return new Omissible(optional, awaited, optional, checksNames);
+    List<String> all = Stream.concat(declared, later).toList();
+    return new Omissible(all, List.of(), all, checksNames);
   }
 }

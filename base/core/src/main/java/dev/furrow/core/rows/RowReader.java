@@ -263,6 +263,16 @@ public final class RowReader {
     return new RowReader(schema, Scope.UNFLAGGED, keyFields);
   }
 
+  /** Lets any single value stand in these text fields, which only name a holdout's groups. */
+  public RowReader withGroups(List<String> fields) {
+    for (String name : fields) {
+      int index = schema.indexOf(name);
+      Converter group = new Converter.Group(row.texts[index], MAX_TEXT_BYTES, row.present, index);
+      cells.put(name, new Cell(name, group, null));
+    }
+    return this;
+  }
+
   /** A reader that also takes {@link #AVAILABLE_AT}. */
   public static RowReader forImport(TableSchema schema) {
     RowReader reader = new RowReader(schema);

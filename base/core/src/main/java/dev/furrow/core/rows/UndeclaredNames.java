@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -40,9 +41,21 @@ public final class UndeclaredNames {
       Pattern.compile(
           "(?i)(?:^|[^a-z0-9])(?:op|operation|dml)(?:_?type|_?code)?$|change_?type$|_change_oper$|^cdc_?(?:op|operation|action)$|^tombstone$|^is_?delete$|\\$(?:operation|action)$|deleted");
 
-  /** What tools send as a row's operation, under a name such as `type`, `action` or `eventName`. */
-  public static final List<String> WORDS_OF_DELETION =
-      List.of("delete", "deleted", "remove", "removed");
+  /**
+   * What tools send as a row's operation, under a name such as `type`, `action` or `eventName`: a
+   * word, which may be padded, or a printed object that has one. DuckDB reads this pattern too, and
+   * Python's `_signs.py` has a copy.
+   */
+  public static final String TEXT_OF_DELETION =
+      "(?is)^[\\x00- ]*(?:(?:delete|remove)d?[\\x00- ]*$"
+          + "|\\{.*(?::\\s*[\"'](?:delete|remove)d?\\s*[\"']|[\"']_*op[\"']\\s*:\\s*[\"']d[\"']|deleted[\"']\\s*:\\s*[\"']?true))";
+
+  private static final Pattern DELETING_TEXT = Pattern.compile(TEXT_OF_DELETION);
+
+  /** A text without any of these is spared the pattern, which is slow on a long one. */
+  private static final List<String> STEMS = List.of("delete", "remove", "\"d\"", "'d'");
+
+  private static final int SHORTEST_WORD = 6;
 
   private static final String SAYS_DELETE = " (with a value such as delete)";
 
@@ -87,16 +100,33 @@ public final class UndeclaredNames {
 
   /** False for nearly every text, and spares a reader its decoding. */
   public static boolean maySayDelete(int length, int first) {
-    return (length == 6 || length == 7) && ((first | 0x20) == 'd' || (first | 0x20) == 'r');
+    return length >= SHORTEST_WORD
+        && ((first | 0x20) == 'd' || (first | 0x20) == 'r' || first == '{' || (char) first <= ' ');
   }
 
-  /** What a reader reports besides the name, if its text may say that the row is deleted. */
+  public static boolean saysDelete(String text) {
+    if (text.isEmpty() || !maySayDelete(text.length(), text.charAt(0))) {
+      return false;
+    }
+    String lower = text.toLowerCase(Locale.ROOT);
+    for (String stem : STEMS) {
+      if (lower.contains(stem)) {
+        return DELETING_TEXT.matcher(text).lookingAt();
+      }
+    }
+    return false;
+  }
+
+  /**
+   * What a reader reports besides the name, if its text may say that the row is deleted. For a text
+   * inside an undeclared object, the name is that object's.
+   */
   public static @Nullable String sayingDelete(String name, String text) {
-    return !text.isEmpty()
-            && maySayDelete(text.length(), text.charAt(0))
-            && WORDS_OF_DELETION.stream().anyMatch(text::equalsIgnoreCase)
-        ? name + SAYS_DELETE
-        : null;
+    return saysDelete(text) ? withWordOfDeletion(name) : null;
+  }
+
+  public static String withWordOfDeletion(String name) {
+    return name + SAYS_DELETE;
   }
 
   private static String bare(String name) {

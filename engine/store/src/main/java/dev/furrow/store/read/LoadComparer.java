@@ -3,6 +3,7 @@ package dev.furrow.store.read;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
+import dev.furrow.core.Times;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Stamp;
 import dev.furrow.store.LoadComparison;
@@ -63,6 +64,7 @@ final class LoadComparer {
     final List<Example> examples = new ArrayList<>();
     long changed;
     long streamedChanged;
+    long newestErased = Times.BEGINNING;
   }
 
   LoadComparer(
@@ -266,6 +268,9 @@ final class LoadComparer {
         differs = true;
         FieldTally tally = fields[field];
         tally.streamedChanged += streamed ? 1 : 0;
+        if (!rows.isPresent(column, after)) {
+          tally.newestErased = Math.max(tally.newestErased, versions.acceptedAt(before));
+        }
         if (++tally.changed <= EXAMPLES_PER_FIELD) {
           tally.examples.add(example(column, before, after));
         }
@@ -290,7 +295,11 @@ final class LoadComparer {
       if (tally.changed > 0) {
         differences.add(
             new FieldDifference(
-                field, tally.changed, tally.streamedChanged, List.copyOf(tally.examples)));
+                field,
+                tally.changed,
+                tally.streamedChanged,
+                tally.newestErased,
+                List.copyOf(tally.examples)));
       }
     }
     return new LoadComparison(

@@ -66,16 +66,10 @@ public final class Blankings {
     refuse(table, body, null);
   }
 
-  /** The same for a batch's rows. A load is asked only about fields that none of them names. */
+  /** The same for a batch's rows. */
   public void refuse(TableSchema table, RowBodies.Rows body, LoadState.@Nullable Kind batch) {
     BitSet lacking = new BitSet();
-    body.omitted()
-        .forEach(
-            (field, rows) -> {
-              if (batch == null || batch == LoadState.Kind.PATCH || !body.named().get(field)) {
-                lacking.or(rows);
-              }
-            });
+    body.leftOut(batch).forEach(field -> lacking.or(body.omitted().get(field)));
     ShardCall<Query, Loss> call = lacking.cardinality() < ROWS_PER_ROUND ? amongFew : amongMany;
     while (!lacking.isEmpty()) {
       List<Integer> round = lacking.stream().limit(ROWS_PER_ROUND).boxed().toList();

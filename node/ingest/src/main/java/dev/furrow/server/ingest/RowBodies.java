@@ -1,7 +1,11 @@
 package dev.furrow.server.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.FurrowException;
+import dev.furrow.core.LoadState;
 import dev.furrow.core.rows.Floats;
 import dev.furrow.core.rows.JsonRows;
 import dev.furrow.core.rows.Omissible;
@@ -23,10 +27,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a request, as JSON Lines, a JSON array or a binary batch. */
 public final class RowBodies {
 
+  private static final String KNOWN_FIELDS = "known_fields";
   private static final Pattern PARAMETER = Pattern.compile(";\\s*(\\w+)=\"?([^\";]*)");
 
   /**
@@ -46,10 +52,33 @@ public final class RowBodies {
       RollCall call = new RollCall(reader.schema(), omissible);
       Map<Integer, BitSet> omitted = noneOmitted(reader.schema(), omissible);
       Consumer<BitSet> check = named -> call.check(named, rows.undeclaredInRow());
+      BitSet watched = new BitSet();
+      omitted.keySet().forEach(watched::set);
+      BitSet lacking = new BitSet();
       Consumer<BitSet> note =
-          named -> omitted.forEach((field, by) -> by.set(rows.checkedRows(), !named.get(field)));
+          named -> {
+            lacking.or(watched);
+            lacking.andNot(named);
+            for (int field = -1; (field = lacking.nextSetBit(field + 1)) >= 0; ) {
+              requireNonNull(omitted.get(field)).set(rows.checkedRows());
+            }
+          };
       RowBatch batch = read.apply(rows, omitted.isEmpty() ? check : check.andThen(note));
       return new Rows(batch, List.copyOf(rows.undeclared()), call.named(), omitted);
+    }
+
+    /**
+     * The fields whose stored values these rows may not erase. For a load, those are only the ones
+     * that none of them names.
+     *
+     * @param kind null for posted rows
+     */
+    public List<Integer> leftOut(LoadState.@Nullable Kind kind) {
+      return omitted.entrySet().stream()
+          .filter(by -> !by.getValue().isEmpty())
+          .map(Map.Entry::getKey)
+          .filter(field -> kind == null || kind == LoadState.Kind.PATCH || !named.get(field))
+          .toList();
     }
 
     List<Integer> omittedBy(int row) {
@@ -83,6 +112,15 @@ public final class RowBodies {
   }
 
   public static Rows read(Request request, RowReader reader, Omissible omissible) {
+    return read(request, reader, omissible, reader.schema().fields().size());
+  }
+
+  /**
+   * The same for a batch.
+   *
+   * @param covered for how many of the table's first fields the rows will count
+   */
+  public static Rows read(Request request, RowReader reader, Omissible omissible, int covered) {
     if (isBinary(request)) {
       RowBatch batch = RowBatch.decode(request.body());
       TableSchema schema = reader.schema();
@@ -96,12 +134,33 @@ public final class RowBodies {
       omitted.replaceAll((field, none) -> lacked.get(field) ? nullsOf(batch, field) : none);
       return new Rows(batch, List.of(), named, omitted);
     }
+    Rows rows = readByNames(request, reader, omissible);
+    requireKnown(request, reader.schema(), rows.named().get(0, covered));
+    return rows;
+  }
+
+  private static Rows readByNames(Request request, RowReader reader, Omissible omissible) {
     if (isArrow(request)) {
       return Rows.of(
           reader, omissible, (rows, check) -> rows.readAll(ArrowBody.of(request.body()), check));
     }
     Floats.requireIntact(entriesOf(request, Floats.PARAMETER).toList(), request.body(), reader);
     return Rows.of(reader, omissible, (json, check) -> json.readAll(request.body(), check));
+  }
+
+  /** A writer that says how many fields it knew of has sent only the names of other columns. */
+  private static void requireKnown(Request request, TableSchema schema, BitSet named) {
+    for (String known : entriesOf(request, KNOWN_FIELDS).map(String::strip).toList()) {
+      if (!known.matches("\\d{1,9}")) {
+        throw FurrowException.badInput(KNOWN_FIELDS + " must be a count");
+      }
+      int added = named.nextSetBit(Integer.parseInt(known));
+      if (added >= 0) {
+        throw FurrowException.refused(
+            "%s gained the field '%s' while this call ran, so its values were not sent; send the rows again"
+                .formatted(schema.name(), schema.fields().get(added).name()));
+      }
+    }
   }
 
   private static Map<Integer, BitSet> noneOmitted(TableSchema schema, Omissible omissible) {

@@ -157,11 +157,12 @@ final class Publisher {
     return LoadReport.EMPTY; // The registry keeps the first.
   }
 
-  private static LoadReport checked(Load load, Reconciler.Findings found, Options options) {
+  private LoadReport checked(Load load, Reconciler.Findings found, Options options) {
     Completeness.requireCount(load, found);
     if (!options.allowEmpty()) {
       Completeness.requireRows(load, found);
     }
+    LeftOutFields.requireNoneErased(timeline.catalog(), load, found.erased());
     long conflicts = found.report().conflictingDuplicates();
     if (conflicts > 0 && !options.keepLastDuplicate()) {
       // Unless the writer kept its chunks in order, which row came last was left to chance.

@@ -25,6 +25,7 @@ import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +43,18 @@ final class Reconciler {
    * @param staged the identities that it has a row for
    * @param corrections an import's further versions of those, each available at another time
    * @param duplicates staged rows that lost to a later one with the same identity and availability
+   * @param erased the fields that it leaves out, and whose values it would erase
    */
   record Findings(
       LoadReport report,
       long staged,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long corrections,
-      long duplicates) {}
+      long duplicates,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> erased) {
+    Findings {
+      erased = Objects.requireNonNullElse(erased, List.of());
+    }
+  }
 
   private final Timeline timeline;
   private final ShardCall<Question, Findings> comparison;
@@ -84,7 +91,8 @@ final class Reconciler {
             sum(reports, LoadReport::conflictingDuplicates)),
         sum(shards, Findings::staged),
         sum(shards, Findings::corrections),
-        sum(shards, Findings::duplicates));
+        sum(shards, Findings::duplicates),
+        shards.stream().flatMap(shard -> shard.erased().stream()).distinct().sorted().toList());
   }
 
   private Findings compareHere(ShardStore store, Question question) {
@@ -109,7 +117,12 @@ final class Reconciler {
                 .map(field -> named(table.schema().fields().get(field.field()), field))
                 .toList(),
             found.conflictingDuplicates());
-    return new Findings(report, found.staged(), found.corrections(), found.duplicates());
+    return new Findings(
+        report,
+        found.staged(),
+        found.corrections(),
+        found.duplicates(),
+        LeftOutFields.erasedBy(catalog, catalog.load(question.loadId()), found));
   }
 
   /** Where the stream claims to have everything. What a lagging one lacks is no mismatch. */

@@ -1,13 +1,11 @@
 package dev.furrow.server.loads;
 
-import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadSchedule;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Durations;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
-import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Omissible;
@@ -112,7 +110,10 @@ final class Stager {
     if (!load.state().ownsRange()) {
       lateRetractions.refuse(timeline.catalog().table(load.tableId()), chunk.rows().batch());
     }
-    blankings.refuse(schema, chunk.rows(), load.state().kind());
+    if (LeftOutFields.areLookedUp(timeline.catalog(), load, timeline.time())) {
+      blankings.refuse(schema, chunk.rows(), load.state().kind());
+    }
+    LeftOutFields.report(timeline, load, chunk.rows());
     BitSet named = withValues(load.tableId(), chunk.rows().batch());
     if (chunk.rows().batch().size() > 0) {
       NamedFields.report(timeline, load.tableId(), load.id(), named);
@@ -177,13 +178,13 @@ final class Stager {
     LoadState load = begun.state();
     Table table = timeline.catalog().table(schema.id());
     Omissible omissible = timeline.catalog().omissible(table).inLoad(schema, begun.fieldCount());
-    if (!omissible.optional().isEmpty() && replacesRows(load, table)) {
-      omissible = omissible.keepingValues();
-    }
     boolean importing = load.kind() == LoadState.Kind.IMPORT;
     RowBodies.Rows rows =
         RowBodies.read(
-            request, importing ? RowReader.forImport(schema) : new RowReader(schema), omissible);
+            request,
+            importing ? RowReader.forImport(schema) : new RowReader(schema),
+            omissible,
+            begun.fieldCount());
     RowBatch batch = rows.batch();
     long origin = table.origin();
     RowChecks.eachRow(
@@ -204,19 +205,6 @@ final class Stager {
       kept = kept.asPosted(/* isChangeFeed= */ true);
     }
     return new Chunk(rows, kept.splitByShard(timeline.shardMap()));
-  }
-
-  /** A first load of a range is spared the look-ups, and so is every batch during an upgrade. */
-  private boolean replacesRows(LoadState load, Table table) {
-    Catalog catalog = timeline.catalog();
-    return catalog.cluster().level().isAtLeast(Level.V0_6)
-        && (!load.ownsRange()
-            || catalog.loadStates(table.id()).stream()
-                .anyMatch(
-                    other ->
-                        other.ownsRange()
-                            && other.visibleAt(timeline.time())
-                            && other.range().overlaps(load.range())));
   }
 
   /** Of the fields that no row has had. */

@@ -50,6 +50,12 @@ public final class Labels {
       List<String> keyFields,
       @Nullable JsonNode json,
       byte @Nullable [] encoded) {
+    return read(RowReader.forLabels(schema, keyFields), json, encoded);
+  }
+
+  public static RowBatch read(
+      RowReader reader, @Nullable JsonNode json, byte @Nullable [] encoded) {
+    TableSchema schema = reader.schema();
     if (encoded != null) {
       RowBatch labels = RowBatch.decode(encoded);
       RowChecks.requireValid(schema, labels);
@@ -61,8 +67,7 @@ public final class Labels {
         throw lacking(field);
       }
     }
-    return new JsonRows(RowReader.forLabels(schema, keyFields))
-        .readAll(labels.isArray() ? labels : List.of(labels));
+    return new JsonRows(reader).readAll(labels.isArray() ? labels : List.of(labels));
   }
 
   static RowBatch readArrow(TableSchema schema, List<String> keyFields, byte[] stream) {

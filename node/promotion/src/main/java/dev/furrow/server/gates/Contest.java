@@ -8,6 +8,8 @@ import dev.furrow.catalog.gates.Check;
 import dev.furrow.catalog.gates.Gate;
 import dev.furrow.catalog.models.Alias;
 import dev.furrow.catalog.models.ModelVersion;
+import dev.furrow.core.Field;
+import dev.furrow.core.FieldType;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.features.Plan;
 import java.util.ArrayList;
@@ -73,6 +75,22 @@ record Contest(
         .flatMap(contest -> contest.holdoutPlans().stream())
         .flatMap(plan -> plan.otherTypes().stream())
         .distinct()
+        .toList();
+  }
+
+  /** The holdout's columns that only name groups. */
+  static List<String> holdoutGroups(List<Contest> contests) {
+    List<String> read =
+        contests.stream()
+            .flatMap(contest -> contest.holdoutPlans().stream())
+            .flatMap(plan -> plan.labelFields().stream().map(Field::name))
+            .toList();
+    TableSchema schema = holdoutSchema(contests);
+    return schema.fields().stream()
+        .filter(field -> field.type().equals(FieldType.STRING))
+        .map(Field::name)
+        .filter(name -> !read.contains(name) && !name.equals(schema.entityColumn()))
+        .filter(name -> !name.equals(schema.timeColumn()))
         .toList();
   }
 

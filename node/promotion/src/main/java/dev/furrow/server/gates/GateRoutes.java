@@ -15,6 +15,7 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Micros;
 import dev.furrow.core.rows.RowBatch;
+import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Command.RecordGateRun.Finding;
@@ -50,7 +51,8 @@ public final class GateRoutes implements RouteGroup {
   /** A holdout is JSON rows, or a {@link RowBatch} with the fields of {@link Columns}. */
   private record Order(@Nullable JsonNode holdout, byte @Nullable [] encodedHoldout) {}
 
-  private record Columns(String entityColumn, List<String> entities, List<Field> fields) {}
+  private record Columns(
+      String entityColumn, List<String> entities, List<String> groups, List<Field> fields) {}
 
   /**
    * @param passed whether every check of this run did, and counts
@@ -107,7 +109,11 @@ public final class GateRoutes implements RouteGroup {
   private Columns columns(Request request) {
     List<Contest> contests = contests(request);
     TableSchema schema = Contest.holdoutSchema(contests);
-    return new Columns(schema.entityColumn(), Contest.holdoutKeys(contests), schema.fields());
+    return new Columns(
+        schema.entityColumn(),
+        Contest.holdoutKeys(contests),
+        Contest.holdoutGroups(contests),
+        schema.fields());
   }
 
   private Run run(Request request) throws InterruptedException {
@@ -122,8 +128,7 @@ public final class GateRoutes implements RouteGroup {
     List<Contest> contests = contests(request);
     Contest contest = contests.getFirst();
     TableSchema schema = Contest.holdoutSchema(contests);
-    RowBatch rows =
-        rows(largeBodies.parse(request, Order.class), schema, Contest.holdoutKeys(contests));
+    RowBatch rows = rows(largeBodies.parse(request, Order.class), schema, contests);
     Evidence.Gathered first = gather(contest, schema, rows, request.ticket());
 
     Command.RecordGateRun command =
@@ -272,10 +277,13 @@ public final class GateRoutes implements RouteGroup {
         order);
   }
 
-  private static @Nullable RowBatch rows(Order order, TableSchema schema, List<String> keys) {
+  private static @Nullable RowBatch rows(Order order, TableSchema schema, List<Contest> contests) {
     if (order.encodedHoldout() == null && (order.holdout() == null || order.holdout().isNull())) {
       return null;
     }
-    return Labels.read(schema, keys, order.holdout(), order.encodedHoldout());
+    RowReader reader =
+        RowReader.forLabels(schema, Contest.holdoutKeys(contests))
+            .withGroups(Contest.holdoutGroups(contests));
+    return Labels.read(reader, order.holdout(), order.encodedHoldout());
   }
 }

@@ -178,6 +178,10 @@ public final class InferenceRoutes implements RouteGroup {
   }
 
   private Inferred infer(Request request) {
+    if (request.header("inference-header-content-length") != null) {
+      throw FurrowException.badInput(
+          "binary tensors are not served; send them as JSON, as with binary_data=False in Triton's client");
+    }
     Inference inference = request.json(Inference.class);
     List<Tensor> outputs = outputsOf(inference);
     Parameters asked =

@@ -265,7 +265,7 @@ class EveryWayInTest {
       SequencedMap<String, Object> row =
           new LinkedHashMap<>(
               Map.of("dealer", ++lastKey, "id", 1L, "at", AT, "deal.terms.loan", 5L));
-      row.put("deal", "{\"is_deleted\": true}");
+      row.put("deal", "{\"is_deleted\": false}");
       send(way, table, new LinkedHashMap<>(row));
       row.put("deal", "{\"__deleted\": true}");
 
@@ -315,6 +315,15 @@ class EveryWayInTest {
             Map.of("loan", 5L, "note", "x"), "5",
             Map.of("loan", 5L, "op_type", "debit"), "5",
             Map.of("trace", "x"), "null");
+    String word = "' (with a value such as delete) may say";
+    outcomes = new HashMap<>(outcomes);
+    outcomes.put(Map.of("loan", 5L, "action", " Delete  "), "'action" + word);
+    outcomes.put(Map.of("loan", 5L, "note", "{\"op\": \"d\"}"), "'note" + word);
+    outcomes.put(Map.of("loan", 5L, "note", "{\"op\": \"c\", \"deleted\": false}"), "5");
+    outcomes.put(Map.of("loan", 5L, "note", "deleted twice"), "5");
+    outcomes.put(Map.of("loan", 5L, "trace", " delete"), "5");
+    outcomes.put(Map.of("loan", 5L, "meta", Map.of("action", "DELETE")), "'meta" + word);
+    outcomes.put(Map.of("loan", 5L, "meta", Map.of("action", "insert")), "5");
     List<String> wrong = new ArrayList<>();
     for (Way way : Way.values()) {
       if (way == Way.JAVA_WIDE) {

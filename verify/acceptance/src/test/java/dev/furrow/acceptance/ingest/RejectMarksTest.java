@@ -22,6 +22,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A value that may lack a rejected record is marked, until the row is stored or given up. */
@@ -115,6 +117,24 @@ class RejectMarksTest {
       assertThat(marked(limits, 3)).contains(1, 2);
       assertThatThrownBy(() -> limits.client.write(limits.target, lines(update)))
           .hasMessageContaining("`format: debezium`");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"discard", "replay"})
+  void aRetryGetsTheFirstAnswer(String verb) {
+    try (TestTopic topic = KAFKA.topic("twice_" + verb, 1);
+        Accounts accounts = KAFKA.reading(topic)) {
+      topic.send(0, zoneless(event(0)));
+      accounts.awaitCaughtUp();
+      accounts.define(topic.stream("caught_up", "") + ", time_zone: UTC");
+      Request call =
+          Request.post("/v1/rejects/" + verb, Body.json(Map.of("target", accounts.name)));
+
+      JsonNode first = accounts.client.send(call).orThrow().json();
+
+      assertThat(first.path(verb + "ed").asInt()).isOne();
+      assertThat((Object) accounts.client.send(call).orThrow().json()).isEqualTo(first);
     }
   }
 

@@ -171,7 +171,7 @@ final class AvroRows extends FramedRows {
         for (String name : names) {
           undeclaredInRow.add(name);
         }
-        skipUndeclared(path, field.schema());
+        skipUndeclared(path, field.schema(), 0);
       };
     }
     List<?> tags = field.getObjectProp("confluent:tags") instanceof List<?> own ? own : List.of();
@@ -186,17 +186,45 @@ final class AvroRows extends FramedRows {
         : nested(member, field.schema(), rules);
   }
 
-  private void skipUndeclared(String path, Schema declared) throws IOException {
+  /** Notes its texts, however deep they lie, unless in a list. */
+  private void skipUndeclared(String path, Schema declared, int depth) throws IOException {
+    if (depth > MOST_NESTING) {
+      throw mismatch();
+    }
     Schema type = declared.isUnion() ? declared.getTypes().get(in.readIndex()) : declared;
     switch (type.getType()) {
       case ENUM -> noteText(path, type.getEnumSymbols().get(in.readEnum()));
-      case STRING -> {
-        byte[] text = bytes(in.readLong());
-        if (text.length > 0 && UndeclaredNames.maySayDelete(text.length, text[0])) {
-          noteText(path, new String(text, UTF_8));
+      case STRING, BYTES -> noteBytes(path, in.readLong());
+      case FIXED -> noteBytes(path, type.getFixedSize());
+      case RECORD -> {
+        countSkip();
+        for (Schema.Field field : type.getFields()) {
+          skipUndeclared(path, field.schema(), depth + 1);
         }
       }
-      default -> skip(type, 0);
+      case MAP -> {
+        for (long block = in.readMapStart(); block != 0; block = in.mapNext()) {
+          for (long item = 0; item < block; item++) {
+            in.skipString();
+            skipUndeclared(path, type.getValueType(), depth + 1);
+          }
+        }
+      }
+      default -> skip(type, depth);
+    }
+  }
+
+  private void noteBytes(String path, long length) throws IOException {
+    countSkip();
+    byte[] text = bytes(length);
+    if (text.length > 0 && UndeclaredNames.maySayDelete(text.length, text[0])) {
+      noteText(path, new String(text, UTF_8));
+    }
+  }
+
+  private void countSkip() {
+    if (--skipsLeft < 0) {
+      throw mismatch();
     }
   }
 
@@ -285,9 +313,10 @@ final class AvroRows extends FramedRows {
   }
 
   private void skip(Schema type, int depth) throws IOException {
-    if (depth > MOST_NESTING || --skipsLeft < 0) {
+    if (depth > MOST_NESTING) {
       throw mismatch();
     }
+    countSkip();
     switch (type.getType()) {
       case UNION -> skip(type.getTypes().get(in.readIndex()), depth + 1);
       case NULL -> {}

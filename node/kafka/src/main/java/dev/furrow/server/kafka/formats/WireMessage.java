@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * the others too, which can take a hundred times a record's size.
  */
 final class WireMessage {
+  private static final int DEEPEST_WORD = 32;
+
   private final Descriptor type;
   private final @Nullable RecordMember wanted;
   private final Map<FieldDescriptor, Object> values = new HashMap<>();
@@ -75,40 +77,74 @@ final class WireMessage {
       if (field != null && isOfItsKind && isWanted(field)) {
         values.put(field, read(field, in));
       } else if (field != null && isOfItsKind && mayHoldWord(field)) {
-        noteWord(field, in);
-      } else if (!in.skipField(tag)) {
-        throw new InvalidProtocolBufferException("a group ends that did not begin");
+        noteWord(field, field, in, 0);
+      } else {
+        skip(tag, in);
       }
     }
   }
 
   static boolean mayHoldWord(FieldDescriptor field) {
     return !field.isRepeated()
-        && (field.getType() == FieldDescriptor.Type.STRING
-            || field.getType() == FieldDescriptor.Type.ENUM);
+        && switch (field.getType()) {
+          case STRING, BYTES, ENUM, MESSAGE -> true;
+          default -> false;
+        };
   }
 
-  /** Of a field that is not wanted, its symbol, or its text if that may say "delete". */
+  /** Of a field that is not wanted, any symbol or text in it that says "delete". */
   String word(FieldDescriptor field) {
     return words.getOrDefault(field, "");
   }
 
-  private void noteWord(FieldDescriptor field, CodedInputStream in) throws IOException {
-    if (field.getType() == FieldDescriptor.Type.STRING) {
+  private void noteWord(
+      FieldDescriptor outermost, FieldDescriptor field, CodedInputStream in, int depth)
+      throws IOException {
+    String word = "";
+    if (field.getType() == FieldDescriptor.Type.MESSAGE) {
+      findWord(outermost, field.getMessageType(), in, depth + 1);
+    } else if (field.getType() != FieldDescriptor.Type.ENUM) {
       ByteString text = in.readBytes();
       if (!text.isEmpty() && UndeclaredNames.maySayDelete(text.size(), text.byteAt(0))) {
-        words.put(field, text.toStringUtf8());
+        word = text.toStringUtf8();
       }
     } else if (field.getEnumType().findValueByNumber(in.readEnum())
         instanceof EnumValueDescriptor symbol) {
       // Protobuf's style has each symbol start with its enum's name.
-      words.put(field, symbol.getName().substring(symbol.getName().lastIndexOf('_') + 1));
+      word = symbol.getName().substring(symbol.getName().lastIndexOf('_') + 1);
     }
+    if (UndeclaredNames.saysDelete(word)) {
+      words.put(outermost, word);
+    }
+  }
+
+  private void findWord(FieldDescriptor outermost, Descriptor inner, CodedInputStream in, int depth)
+      throws IOException {
+    int outerLimit = in.pushLimit(in.readRawVarint32());
+    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      FieldDescriptor field = inner.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+      if (field != null && depth < DEEPEST_WORD && mayHoldWord(field) && isOfItsKind(field, tag)) {
+        noteWord(outermost, field, in, depth);
+      } else {
+        skip(tag, in);
+      }
+    }
+    in.popLimit(outerLimit);
+  }
+
+  private static void skip(int tag, CodedInputStream in) throws IOException {
+    if (!in.skipField(tag)) {
+      throw new InvalidProtocolBufferException("a group ends that did not begin");
+    }
+  }
+
+  private static boolean isOfItsKind(FieldDescriptor field, int tag) {
+    return WireFormat.getTagWireType(tag) == field.getLiteType().getWireType();
   }
 
   /** Notes that a value follows, and says whether it is of the field's kind. */
   private boolean begin(FieldDescriptor field, int tag) {
-    if (WireFormat.getTagWireType(tag) != field.getLiteType().getWireType()) {
+    if (!isOfItsKind(field, tag)) {
       disallowed.set(field.getIndex());
       return false;
     }

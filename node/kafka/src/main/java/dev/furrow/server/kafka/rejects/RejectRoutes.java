@@ -8,6 +8,8 @@ import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Json;
+import dev.furrow.core.Level;
 import dev.furrow.core.Micros;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
@@ -187,7 +189,7 @@ public final class RejectRoutes implements RouteGroup, AutoCloseable {
               body.overwrite() ? OnConflict.OVERWRITE : OnConflict.KEEP_STORED,
               askedAt);
       propagation.await(table.id(), timeline.shardMap().ids(), outcome.acceptedAt());
-      return outcome;
+      return firstAnswer(request, askedAt, outcome, RejectReplay.Outcome.class);
     }
   }
 
@@ -201,7 +203,21 @@ public final class RejectRoutes implements RouteGroup, AutoCloseable {
     long askedAt = audit(request, entity == null ? "" : " " + entity.hash(), note);
     RejectDiscard.Outcome outcome = discard.run(table, entity, request.actor(), askedAt);
     propagation.await(table.id(), timeline.shardMap().ids(), outcome.acceptedAt());
-    return outcome;
+    return firstAnswer(request, askedAt, outcome, RejectDiscard.Outcome.class);
+  }
+
+  /**
+   * A retry finds nothing left to do. The answer is kept even if this attempt's caller has gone.
+   */
+  private <T> T firstAnswer(Request request, long askedAt, T outcome, Class<T> type) {
+    if (request.idempotencyKey() == null
+        || !timeline.catalog().cluster().level().isAtLeast(Level.V0_7)) {
+      return outcome;
+    }
+    Command keep = new Command.KeepAnswer(Json.MAPPER.writeValueAsString(outcome));
+    String key = request.idempotencyKey() + " answer to " + askedAt;
+    Result kept = Futures.await(timeline.submit(request.actor(), key, keep)).result();
+    return Json.MAPPER.readValue(kept.as(Result.Kept.class).json(), type);
   }
 
   /**
