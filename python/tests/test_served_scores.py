@@ -181,7 +181,7 @@ def test_a_fraction_gets_no_score_from_an_encoder_that_takes_no_unknown_category
     assert_served_as_its_own(client, make_pipeline(*steps), sample, rows[:1], accept_refusals=True)
 
     for applicant in rows.index[1:].tolist():
-        with pytest.raises(furrow.FurrowError, match="the model failed on these values"):
+        with pytest.raises(furrow.FurrowError, match="Unknown Category"):
             client.score("served", applicant)
 
 

@@ -252,6 +252,7 @@ public final class Training {
     private final Sweep sweep = new Sweep();
     private int expected;
 
+    @SuppressWarnings("EnumOrdinal")
     Part(ShardStore store, Bytes.Reader request) {
       this.store = store;
       Bytes.Reader head = new Bytes.Reader(request.sized());

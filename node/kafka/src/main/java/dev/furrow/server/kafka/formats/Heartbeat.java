@@ -23,6 +23,8 @@ public record Heartbeat(
     @Nullable List<Unlogged> unlogged,
     @Nullable Link link) {
   /**
+   * A heartbeat's place in its database's chain.
+   *
    * @param own the database's time in nanoseconds, or more, so that it rises
    * @param previous that of the database's heartbeat before
    * @param history the server's identifier and timeline
