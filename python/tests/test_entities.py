@@ -74,3 +74,30 @@ def test_one_manifest_with_categories_trains_and_registers(client: furrow.Client
 
     with pytest.raises(ValueError, match="tills is no string"):
         client.training_set(labels, {"tills": {"ref": "trades@v1:tills", "categories": [1]}})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a score looks only for its subject's key")
+def test_a_score_with_an_unknown_second_key_says_so(client: furrow.Client) -> None:
+    fed = {"version": 1, "team": "risk", "time": "at", "feed": "stream", "watermark": "caught_up"}
+    fed["complete_from"] = "2020-01-01T00:00:00Z"
+    views = [
+        fed | {"name": "wallets", "entity": "wallet", "features": {"limit": "long"}},
+        fed | {"name": "kiosks", "entity": "kiosk", "features": {"disputes": "long"}},
+    ]
+    gate = {"model": "mistyped", "team": "risk", "checks": {"recorded": ["review"]}}
+    client.apply({"views": views, "gates": [gate]})
+    at = datetime.now(UTC) - timedelta(days=1)
+    client.ingest("wallets@v1", pd.DataFrame({"wallet": [1], "limit": 900, "at": at}))
+    client.ingest("kiosks@v1", pd.DataFrame({"kiosk": [7], "disputes": 500, "at": at}))
+    features: dict[str, Feature] = {"limit": "wallets@v1:limit", "disputes": "kiosks@v1:disputes"}
+    rows = pd.DataFrame({"limit": 900.0, "disputes": 20.0 * np.arange(40)})
+    model = XGBClassifier(n_estimators=5).fit(rows, rows["disputes"] > 300)
+    version = client.register(
+        "mistyped", model, team="risk", features=features, sample=rows, subject="wallet"
+    )
+    client.record("mistyped", version, "review", passed=True)
+    client.promote("mistyped", version)
+
+    answers = [client.score("mistyped", 1, entities={"kiosk": key}) for key in ("7", "007")]
+
+    assert [answer.unknown_entity for answer in answers] == [False, True]

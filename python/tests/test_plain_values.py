@@ -303,3 +303,17 @@ def test_binary_tensors_are_told_what_to_send(node: Node) -> None:
         "send them as JSON"
         in httpx.post(f"{node.url}/v2/models/any/infer", content=b"{}\2", headers=headers).text
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the footer's note of the calendar is not read")
+def test_a_date_in_sparks_legacy_calendar_keeps_its_day(
+    client: furrow.Client, node: Node, tmp_path: Path
+) -> None:
+    view = define(client, {"closed": "timestamp"})
+    julian_new_year = pa.array([-354_280], pa.date32())
+    notes = {"org.apache.spark.version": "4.3.0", "org.apache.spark.legacyDateTime": ""}
+    table = pa.table({"borrower": [1], "at": [AT], "closed": julian_new_year}, metadata=notes)
+
+    command(node, "ingest", view, saved(table, tmp_path))
+
+    assert stored(client, view)["closed"][:10] == "1000-01-01"
