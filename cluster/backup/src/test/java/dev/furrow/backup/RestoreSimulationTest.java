@@ -565,6 +565,29 @@ class RestoreSimulationTest {
     assertRestores(leader.through());
   }
 
+  @Test
+  @KnownBug(failsWith = "the restored instant")
+  void aClusterThatIsRecoveredFromBeforeALeapOfTimeIsBackedUp() throws IOException {
+    found(25);
+    window = Duration.ofDays(14);
+    cluster.pass(Times.HOUR);
+    settle();
+    putBack(25);
+    long known = cluster.time();
+    cluster.resumeAt(known + Times.MINUTE);
+    cluster.commit(new Command.RecoverRegistry(known, "the machine was put back"));
+    cluster.write(0, LoadState.STREAMED);
+    for (int step = 0; step < 20; step++) {
+      cluster.commit(new Command.Tick(List.of()));
+      finishOne(cluster.uploads);
+      leader.step(window);
+    }
+
+    assertThat(Origin.read(prepare(null)).time())
+        .as("the restored instant")
+        .isBetween(known + Times.MINUTE, cluster.time());
+  }
+
   /** Goes on from the founding, which the same seed repeats. Returns how far it had come. */
   private long putBack(long seed) throws IOException {
     try (RecordedCluster later = cluster) {

@@ -2,6 +2,7 @@ package dev.furrow.registry;
 
 import static dev.furrow.registry.Harness.daysAgo;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.tables.Gap;
@@ -9,6 +10,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.ViewId;
+import dev.furrow.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,6 +160,24 @@ class HolderGuardTest {
 
     assertThat(cluster.run(cluster.promoting(version)).toString())
         .contains("will be degraded", "accepted gap (1)");
+  }
+
+  @Test
+  @KnownBug(failsWith = "a promotion over an accepted gap")
+  void aPromotionThatDoesNotNameAnAcceptedGapIsRefused() {
+    define(STREAM);
+    int table = cluster.catalog().table("ledger").id();
+    TimeRange lost = new TimeRange(daysAgo(5), daysAgo(3));
+    cluster.internal(
+        new Command.OpenGap(table, "lost", Gap.Cause.REJECTS, lost, cluster.now(), "lost"));
+    cluster.run(Harness.ADMIN, new Command.AcceptGap(1, "gone for good"));
+    cluster.apply(Harness.gate("recorded: [load_test]"));
+    int version = cluster.register("v@v1:n ago 1mo");
+    cluster.run(Harness.passing(version, "load_test"));
+
+    assertThat(catchThrowable(() -> cluster.run(cluster.promoting(version))))
+        .as("the refusal of a promotion over an accepted gap")
+        .isNotNull();
   }
 
   @Test

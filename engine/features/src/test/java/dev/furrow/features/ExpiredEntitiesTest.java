@@ -272,6 +272,19 @@ class ExpiredEntitiesTest {
   }
 
   @Test
+  @KnownBug(failsWith = "a key whose only row is retracted")
+  void aKeyIsUnknownAgainOnceATopicRetractsItsPurgedRow() {
+    open(folder);
+    shard.stream("taps", row(OTHER, OLD) + row(KEY, OLD));
+    purge();
+    assertThat(isKnown()).isTrue();
+
+    shard.stream("taps", retracted(row(KEY, OLD)));
+
+    assertThat(isKnown()).as("a key whose only row is retracted").isFalse();
+  }
+
+  @Test
   void aReplayKnowsAnEntityWhoseRowsWereWithdrawnLater() {
     open(folder);
     long alone = shard.stream("taps", row(KEY, OLD));

@@ -22,6 +22,7 @@ import dev.furrow.core.rows.ShardWrite;
 import dev.furrow.store.KeySearch;
 import dev.furrow.store.Sight;
 import dev.furrow.store.engine.Reader;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -40,6 +41,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -186,6 +188,33 @@ class NamedKeysTwinTest {
         .isEqualTo(isImport ? GONE : List.of("5", "degraded: false"));
     assertThat(ask(purging, purging.evaluator, new Question("seen@v1:total", 0, published)))
         .isEqualTo(GONE);
+  }
+
+  @Test
+  @KnownBug(failsWith = "the replay of a shop's count")
+  void aPurgeLeavesTheReplaysOfOtherEntities() {
+    purging = new Shard(folder);
+    purging.define(
+        """
+        sources: [{name: draws, entity: borrower, id: id, %1$s}, {name: sales, entity: shop, id: id, %1$s, fields: {borrower: long, amount: long}}]
+        views: [{name: sold, version: 1, team: cards, source: sales, features: {buyers: {agg: count_distinct, of: borrower, window: 5d}}}]"""
+            .formatted(
+                "team: cards, time: at, feed: stream, watermark: caught_up, complete_from: 2026-01-01T00:00:00Z"));
+    List<Sale> two =
+        List.of(new Sale(0, START - MINUTE, 5, 1), new Sale(0, START - DAY, 70, FIRST_KEY));
+    Question question =
+        new Question("sold@v1:buyers", 0, purging.stream("sales", json(two, "borrower")));
+    List<String> answer = ask(purging, purging.evaluator, question);
+    assertThat(answer).containsExactly("2", "degraded: false");
+
+    purging.erase("borrower", FIRST_KEY);
+    noteKeys(purging, "sales", () -> {});
+    purging.beginPurge(Map.of());
+    purging.purge(_ -> null, purging::summarise);
+
+    assertThat(ask(purging, purging.evaluator, question))
+        .as("the replay of a shop's count")
+        .isEqualTo(answer);
   }
 
   /** Each has a time of its own. The first shop has most. */

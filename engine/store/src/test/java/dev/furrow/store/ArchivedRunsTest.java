@@ -1,6 +1,7 @@
 package dev.furrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -17,6 +18,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.store.engine.Reader;
 import dev.furrow.store.engine.Storage;
+import dev.furrow.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,6 +177,26 @@ class ArchivedRunsTest {
         () ->
             assertThat(Reader.waiting().hasEvent(harness.store, TABLE, key, harness.sight()))
                 .isFalse());
+  }
+
+  @Test
+  @KnownBug(failsWith = "a row that a retraction uncovered")
+  void aRetractionLeavesTheLatestRowReadableWhileTheArchiveIsAway() throws IOException {
+    shed();
+    EntityKey key = EntityKey.of(0);
+    Runnable read =
+        () ->
+            assertThat(harness.store.latest(TABLE, key, harness.now, harness.sight())).isNotNull();
+    archive.whileAway(read);
+
+    Written retraction = new Written(key, Harness.START, 0L, true, Times.NEVER, List.of(0L));
+    harness.write(TABLE, LoadState.STREAMED, List.of(FieldType.LONG), List.of(retraction));
+    harness.tick(1);
+    read.run();
+
+    assertThatCode(() -> archive.whileAway(read))
+        .as("a row that a retraction uncovered")
+        .doesNotThrowAnyException();
   }
 
   @Test

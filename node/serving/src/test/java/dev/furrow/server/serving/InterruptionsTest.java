@@ -19,6 +19,7 @@ import dev.furrow.registry.Proposal;
 import dev.furrow.registry.Registry;
 import dev.furrow.registry.Result;
 import dev.furrow.registry.Validity;
+import dev.furrow.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,14 @@ class InterruptionsTest {
     recordAnOutageAt(Level.V0_5);
 
     assertThat(excusesAt(1_022, 999)).isTrue();
+  }
+
+  @Test
+  @KnownBug(failsWith = "an outage before the upgrade was finished")
+  void evenIfTheUpgradeWasNotFinished() {
+    recordAnOutageAt(Level.V0_4);
+
+    assertThat(excusesAt(1_022, 999)).as("an outage before the upgrade was finished").isTrue();
   }
 
   @Test
@@ -201,7 +210,7 @@ class InterruptionsTest {
     return new Command.AssignPartitions(topicIn(registry), Map.of(0, owner), Map.of(), proven);
   }
 
-  /** A node of this release is down from 1,000 to 1,014, and then finishes any upgrade. */
+  /** A node is down from 1,000 to 1,014, and then finishes any upgrade. */
   private void recordAnOutageAt(Level level) {
     Registry registry = new Registry();
     List<NodeRecord> founders = List.of(new NodeRecord("a", "localhost", 1, "a", false));
@@ -209,8 +218,9 @@ class InterruptionsTest {
     registry
         .apply(new Proposal(1_000 * SECOND, Actor.CLUSTER, null, create, level))
         .result(Result.class);
-    submit(registry, 1_000, new Command.ReportLevels(Map.of("a", Level.V0_5.number())));
-    submit(registry, 1_014, new Command.Tick(List.of()));
+    Level proposed = level.isAtLeast(Level.OLDEST_RUN) ? Level.NEWEST : level;
+    submit(registry, 1_000, new Command.ReportLevels(Map.of("a", Level.V0_5.number())), proposed);
+    submit(registry, 1_014, new Command.Tick(List.of()), proposed);
     assertThat(registry.catalog().cluster().level()).isEqualTo(level);
     if (level != Level.V0_5) {
       submit(registry, 1_015, new Command.RaiseLevel(Level.V0_5.number()));
@@ -219,6 +229,10 @@ class InterruptionsTest {
   }
 
   private static void submit(Registry registry, int at, Command command) {
+    submit(registry, at, command, Level.NEWEST);
+  }
+
+  private static void submit(Registry registry, int at, Command command, Level level) {
     registry
         .apply(
             new Proposal(
@@ -226,7 +240,7 @@ class InterruptionsTest {
                 Actor.CLUSTER,
                 null,
                 command,
-                Level.NEWEST,
+                level,
                 Validity.UNLIMITED,
                 /* isTimed= */ true,
                 0))

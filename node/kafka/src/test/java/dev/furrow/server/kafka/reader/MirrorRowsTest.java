@@ -326,6 +326,35 @@ class MirrorRowsTest {
     assertThat(served()).isEqualTo(MARKED);
   }
 
+  @Test
+  @KnownBug(failsWith = "the row that is left")
+  void aRowFromBeforeAFieldWasAddedMayBeUpdatedWhileItSharesItsId() {
+    hasTwoColumns = false;
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 9_000));
+    define("", "", "amount: long, ref: long");
+    begin();
+    send("c", null, new Row(1, 1, 7), json -> json);
+    send("u", new Row(1, 1, 9_000), new Row(1, 1, 8_000), json -> json);
+    send("d", new Row(1, 1, 8_000), null, json -> json);
+
+    assertThat(served()).as("the row that is left").isIn("7", MARKED);
+  }
+
+  @Test
+  @KnownBug(failsWith = "the sum after a filtered snapshot")
+  void aFilteredSnapshotOfMySqlDeletesNoOtherRowUnmarked() {
+    connector = "mysql";
+    start(Level.NEWEST, false, "");
+    Row chosen = new Row(2, 1, 100);
+    snapshot(new Row(1, 1, 9_000), chosen);
+    assertThat(served()).isEqualTo("9100");
+
+    snapshot(chosen); // No record shows the filter, and the database still has both rows.
+
+    assertThat(served()).as("the sum after a filtered snapshot").isIn("9100", MARKED);
+  }
+
   private void start(Level level, boolean ofView, String lines) {
     isView = ofView;
     node = new OneShardNode(folder, topic, new Random(1), level);
@@ -334,6 +363,10 @@ class MirrorRowsTest {
   }
 
   private void define(String lines, String kafkaLines) {
+    define(lines, kafkaLines, "amount: long");
+  }
+
+  private void define(String lines, String kafkaLines, String fields) {
     String feed =
         "team: t, entity: borrower, time: at, %s %s kafka: {brokers: 'localhost:9092', topic: changes, %s format: debezium, table: public.payments, connector: %s}"
             .formatted(
@@ -344,10 +377,10 @@ class MirrorRowsTest {
                 .formatted(feed)
                 .replace("total: long", "total: {type: long, path: amount}")
             : """
-              sources: [{name: s, fields: {amount: long}, %s},
+              sources: [{name: s, fields: {%s}, %s},
                         {name: loans, team: t, entity: loan, id: id, time: at, fields: {x: long}, feed: batch}]
               views: [{name: v, version: 1, team: t, source: s, features: {total: {agg: sum, of: amount, window: 30d}}}]"""
-                .formatted(feed));
+                .formatted(fields, feed));
     node.reportPartitions();
   }
 

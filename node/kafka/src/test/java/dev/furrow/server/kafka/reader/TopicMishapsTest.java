@@ -8,6 +8,7 @@ import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.features.Status;
 import dev.furrow.features.Values;
+import dev.furrow.testing.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -514,6 +515,41 @@ class TopicMishapsTest {
     send(1, DAY_AGO, 6);
     catchUp();
     assertThat(amount(1, node.now())).isEqualTo("6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(failsWith = "the corrected amount")
+  void aReplayKeepsTheLaterRecordOfAViewThoughALostLogLiesBetween(boolean isOlderRejected) {
+    defineView("");
+    LongStream.range(2, 22).forEach(borrower -> send(borrower, DAY_AGO, 1));
+    topic.send("1", row(1, DAY_AGO, 9000).replace("Z", isOlderRejected ? "" : "Z"), node.now());
+    catchUp();
+    topic.empty();
+    node.pass(Times.MINUTE);
+    catchUp();
+    topic.send("1", row(1, DAY_AGO, 90).replace("Z", isOlderRejected ? "Z" : ""), node.now());
+    LongStream.range(2, 22).forEach(borrower -> send(borrower, DAY_AGO, 1));
+    catchUp();
+    node.closeGaps();
+
+    defineView("time_zone: UTC,", "");
+    var _ = node.replay();
+
+    assertThat(amount(1, node.now())).as("the corrected amount").isIn("90", "marked");
+  }
+
+  @Test
+  @KnownBug(failsWith = "the sum of a redated row")
+  void aFlattenedRowWithoutFlagsOrHeadersCountsOnceWhenItIsRedated() {
+    defineSource("");
+    send(1, DAY_AGO, 9000);
+    catchUp();
+    node.pass(Times.MINUTE);
+    send(1, DAY_AGO - Times.HOUR, 9000);
+    catchUp();
+
+    assertThat(amount(1, node.now())).as("the sum of a redated row").isIn("9000", "marked");
   }
 
   private void define(String sourceOrViewsKafka) {
