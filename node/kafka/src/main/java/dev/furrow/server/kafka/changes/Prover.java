@@ -81,7 +81,7 @@ final class Prover {
   private int promptBeats;
   private boolean wasWholeBefore;
 
-  /** Whether heartbeats have been lost since the proof was last settled. */
+  /** Whether some of the log may have been skipped since the proof was last settled. */
   private boolean hasSkipped;
 
   /** The reset on which a proof rests that an earlier release began, until that is settled. */
@@ -205,7 +205,7 @@ final class Prover {
         link == 0
             ? next == null || !isFirst || inherited != null
             : next != null && next.previous() == link && next.history().equals(history);
-    hasSkipped |= !follows && unsettled != null;
+    hasSkipped |= unsettled != null && (!follows || wasSilentBefore(unsettled));
     if (follows || isMoot(beat.sentAt(), snapshot)) {
       return;
     }
@@ -220,6 +220,11 @@ final class Prover {
     } else {
       hole = new Hole(found, next == null ? beat.committedAt() : next.previousAt(), committedAt);
     }
+  }
+
+  /** A stopped connector makes no heartbeats, so it can lose its slot and yet leave a whole chain. */
+  private boolean wasSilentBefore(ChangeStamp snapshot) {
+    return sentAt + PROMPT < snapshot.sentAt();
   }
 
   private void checkClock(Heartbeat beat, @Nullable ChangeStamp snapshot) {

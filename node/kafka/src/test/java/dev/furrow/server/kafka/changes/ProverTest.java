@@ -207,6 +207,7 @@ class ProverTest implements Prover.Surroundings {
   void aSnapshotShouldEndNoRowUnlessChangesMayHaveBeenMissed() {
     assertThat(wasWholeBefore(() -> {})).isTrue();
     assertThat(wasWholeBefore(this::make)).isFalse();
+    assertThat(wasWholeBefore(() -> now += 6 * Times.SECOND)).isFalse();
     assertThat(wasWholeBefore(this::report)).isFalse();
     assertThat(
             wasWholeBefore(() -> reports.add(new Heartbeat.Unlogged("furrow.truncated", now, ""))))
