@@ -11,6 +11,7 @@ import duckdb
 import httpx
 import polars as pl
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from conftest import Node
 from deltalake import DeltaTable, write_deltalake
@@ -107,6 +108,11 @@ def test_a_relation_gives_all_its_rows_or_is_refused(client: furrow.Client, view
     with pytest.raises(furrow.FurrowError, match="an earlier call has read"):
         client.patch(view, over_a_reader)
 
+    beside_a_table = duckdb.from_arrow(ROWS.slice(0, 1)).union(duckdb.from_arrow(ROWS.slice(1).to_reader()))
+    assert client.patch(view, beside_a_table, dry_run=True).added == 2
+    with pytest.raises(furrow.FurrowError, match="each reader that it queries"):
+        client.patch(view, beside_a_table)
+
 
 def test_a_patch_of_a_spent_reader_is_refused(client: furrow.Client, view: str) -> None:
     reader = ROWS.to_reader()
@@ -121,7 +127,8 @@ def test_a_patch_of_a_spent_reader_is_refused(client: furrow.Client, view: str) 
 def test_a_table_starts_anew_for_each_call(
     client: furrow.Client, view: str, library: str, tmp_path: Path
 ) -> None:
-    rows = STREAMS[library](tmp_path)
+    pq.write_table(ROWS, tmp_path / "rows.parquet")
+    rows = (pl.read_parquet if library == "polars" else duckdb.read_parquet)(str(tmp_path / "rows.parquet"))
 
     assert [client.patch(view, rows, dry_run=dry).added for dry in (True, False)] == [2, 2]
 

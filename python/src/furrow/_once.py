@@ -17,6 +17,7 @@ _opened: dict[int, object] = {}
 def may_be_one_shot(rows: Any) -> bool:
     kinds = {kind.__name__ for kind in type(rows).__mro__}
     if _RELATION in kinds:
+        # Neither its plan nor its count tells a table of Arrow from a reader.
         return "ARROW_SCAN" in rows.explain()
     return isinstance(rows, Iterator) or kinds.isdisjoint(_TABLES)
 
@@ -24,10 +25,11 @@ def may_be_one_shot(rows: Any) -> bool:
 def from_its_start(rows: Any) -> object:
     """The stream with all its rows. Refuses a one-shot stream that an earlier call has opened."""
     is_relation = type(rows).__name__ == _RELATION
-    if may_be_one_shot(rows) and _was_opened(rows) and not (is_relation and _starts_anew(rows)):
+    if may_be_one_shot(rows) and _was_opened(rows):
         raise FurrowError(
             "bad_input",
-            f"an earlier call has read from this {type(rows).__name__}, so it may lack rows; open it anew",
+            f"an earlier call has read from this {type(rows).__name__}, so it may lack rows; open it anew"
+            + (", and each reader that it queries" if is_relation else ""),
         )
     # A relation that has been fetched from would go on from there. A copy would rename namesakes.
     if is_relation and len({name.lower() for name in rows.columns}) == len(rows.columns):
@@ -45,9 +47,3 @@ def _was_opened(rows: object) -> bool:
     except TypeError:
         claim.append(rows)  # Kept for good, so that no other object gets its id.
     return False
-
-
-def _starts_anew(relation: Any) -> bool:
-    """Its plan does not tell a table of Arrow from a reader, which a first count uses up."""
-    first, second = (relation.aggregate("count(*)").fetchall()[0][0] for _ in range(2))
-    return bool(first == second > 0)

@@ -42,14 +42,18 @@ final class BucketDownload {
 
   /** A key may have any text, and must not lead out of the folder. */
   static Path pathOf(String key, Path bucketFolder) {
-    if (key.startsWith("/")
-        || key.contains("//")
-        || key.contains("\0")
-        || ("/" + key + "/").matches("(?s).*/\\.\\.?/.*")) {
+    if (!canBePath(key)) {
       throw FurrowException.badInput(
           "the key '%s' can't be a file's path; rename the object".formatted(key));
     }
     return bucketFolder.resolve(key);
+  }
+
+  private static boolean canBePath(String key) {
+    return !key.startsWith("/")
+        && !key.contains("//")
+        && !key.contains("\0")
+        && !("/" + key + "/").matches("(?s).*/\\.\\.?/.*");
   }
 
   Path run() throws IOException {
@@ -161,6 +165,9 @@ final class BucketDownload {
           }
         }
         for (CommonPrefix inner : page.commonPrefixes()) {
+          if (!canBePath(inner.prefix())) {
+            continue; // No job names its work so, and it is no part of what is read.
+          }
           note(S3Object.builder().key(inner.prefix()).build(), folder.length());
           if (inner.prefix().equals(folder + SinkLogs.LOG + "/")) {
             for (S3Object batch : list(inner.prefix(), "/").contents()) {
