@@ -121,7 +121,7 @@ class SlowNodesTest {
     Node weak = cluster.any();
     weak.wakesLate = () -> cluster.roster.isSlow(weak.name) ? cluster.calm() : 30;
     cluster.run(280 * SECOND);
-    assertThat(cluster.changes).filteredOn(Set::isEmpty).hasSizeLessThan(20);
+    assertThat(cluster.changes).filteredOn(Set::isEmpty).hasSizeBetween(10, 19);
     while (cluster.roster.isSlow(weak.name)) {
       cluster.run(100);
     }

@@ -267,7 +267,10 @@ class FreshOrMarkedTest {
     client.post(
         "/v1/models/%s/versions/1/gate-results".formatted(name),
         Map.of("check", "review", "passed", true, "evidence", "none needed"));
+    // Only a stated max_lag lets a view with one old load be promoted.
+    apply(batchView(name).replace("time: at,", "time: at, max_lag: 30d,"));
     client.promote(name, Promotion.of(1));
+    apply(batchView(name));
     return amount;
   }
 

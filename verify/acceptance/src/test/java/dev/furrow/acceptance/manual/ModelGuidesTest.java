@@ -34,8 +34,10 @@ class ModelGuidesTest extends FromFirstModel {
         Stream.of(System.getenv("PATH").split(":"))
             .anyMatch(folder -> Files.exists(Path.of(folder, "micromamba"))),
         "needs micromamba");
+    // That script starts in the checkout, where an example must not leave its files.
     String python =
-        "$ PYTHONPATH=python/src '%s/scripts/python' python \"$PWD\"/".formatted(Page.CHECKOUT);
+        "$ PYTHONPATH='%1$s/python/src' '%1$s/scripts/python' sh -c 'cd \"$0\" && exec python \"$@\"' \"$PWD\" "
+            .formatted(Page.CHECKOUT);
     newcomer.follow(guide, Map.of("$ python ", python));
   }
 }
