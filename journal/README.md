@@ -66,6 +66,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [decision-spool](decision-spool.md) | Decisions that outlive their process |
 | | [governor](governor.md) | One governor for a node |
 | | [slow-nodes](slow-nodes.md) | One verdict of slow |
+| | [recovery](recovery.md) | Recovering as soon as the trouble ends |
 | | [stalled-shards](stalled-shards.md) | A stalled shard stalls only itself |
 | | [client-hedging](client-hedging.md) | Hedging in the Java client |
 | | [retry-budget](retry-budget.md) | One budget for retries, and cheap refusals |
@@ -150,7 +151,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 ## Bugs
 
 One file for each: how it showed, its cause, the fix, its test and its cost. Those up to 104 were listed by outside checks of `7a663c9`,
-and the rest were found by testers, which were models. The checks on the way to [0.5.0](checks-of-0.5.0.md) and [0.6.0](checks-of-0.6.0.md), and its [last ones](last-checks-of-0.6.0.md), have the runs of the promise check, and what the fixes cost. The reported bugs were all [tried again](reported-bugs-at-0.6.0.md) for 0.6.0.
+and the rest were found by testers, which were models. The checks on the way to [0.5.0](checks-of-0.5.0.md), [0.6.0](checks-of-0.6.0.md) with its [last ones](last-checks-of-0.6.0.md), and [0.7.0](checks-of-0.7.0.md) have the runs of the promise check, and what the fixes cost. The reported bugs were all [tried again](reported-bugs-at-0.6.0.md) for 0.6.0.
 
 | Bug | |
 |---|---|
@@ -667,12 +668,37 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1653](bugs/1653-power-cut-takes-waiting-decisions.md) | A power cut took decisions that had waited for their shard |
 | [1654](bugs/1654-lost-decision-passes-for-erased.md) | A lost decision passed for an erased one |
 | [1655](bugs/1655-decision-at-an-erasures-instant.md) | A decision at an erasure's own instant was dropped |
+| [1660](bugs/1660-gate-measures-undelivered-values.md) | A gate passed a bad version on values that its feed had not delivered |
+| [1661](bugs/1661-one-busy-key-ends-a-run.md) | One busy merchant blinded a monitor |
+| [1662](bugs/1662-stalled-part-blames-a-version.md) | A stalled shard of a second entity rolled back a sound model |
+| [1663](bugs/1663-measure-at-its-limit-fails.md) | A measure that was exactly at its limit failed |
+| [1664](bugs/1664-old-batch-view-is-promoted.md) | A view whose last load was 400 days old was promoted |
+| [1665](bugs/1665-model-error-shows-a-value.md) | A model's error showed a restricted value to every token |
+| [1670](bugs/1670-dot-key-refuses-a-bucket.md) | One unrelated key refused every load from its bucket |
+| [1700](bugs/1700-snapshot-undone-by-backlog.md) | Older changes undid the snapshot after a migration |
+| [1701](bugs/1701-composite-key-loses-rows.md) | A primary key of two columns lost rows |
+| [1702](bugs/1702-edited-reading-keeps-deleted-rows.md) | A mended time zone or path kept deleted rows |
+| [1703](bugs/1703-topic-without-its-snapshot.md) | A topic without its snapshot passed for an empty table |
+| [1704](bugs/1704-restored-database.md) | A database that went back in time kept its lost changes |
+| [1705](bugs/1705-clocks-and-positions-misorder.md) | A fast clock, a compressed log and a grown topic misordered changes |
+| [1706](bugs/1706-reload-counts-twice.md) | A table that was truncated and filled again counted twice |
+| [1707](bugs/1707-filtered-snapshot.md) | A filtered snapshot deleted rows, and a dropped TRUNCATE kept them |
+| [1708](bugs/1708-settings-that-drop-changes.md) | `apply` took settings that drop or alter changes |
+| [1709](bugs/1709-unseen-statements.md) | Statements changed rows unseen |
 | [1740](bugs/1740-cut-answer-passes-for-whole.md) | A cut answer of the object store passed for a whole one |
 | [1741](bugs/1741-one-answer-decides-a-deletion.md) | One answer of the store decided deletions, purges and restores |
 | [1742](bugs/1742-archive-knew-of-a-later-state.md) | A cluster went back in time, or was founded again, although its archive knew better |
 | [1743](bugs/1743-rebuilt-primary-leaves-a-hole.md) | A rebuilt primary left a hole in the restore points |
 | [1744](bugs/1744-restore-carries-future-times.md) | A restore from before a leap of time carried future instants along |
 | [1745](bugs/1745-needless-waits-for-the-archive.md) | Scores and rollbacks waited for an archive that they did not need |
+| [1770](bugs/1770-export-loses-a-shard.md) | An export that ran short of memory lost a shard, and succeeded |
+| [1771](bugs/1771-stopped-export-leaves-a-table.md) | A stopped, killed or failed export passed for a table |
+| [1772](bugs/1772-missing-header-ends-a-cursor.md) | A missing header ended an export's cursor |
+| [1773](bugs/1773-summary-hides-what-is-gone.md) | An export's summary did not say what was gone or late |
+| [1774](bugs/1774-second-try-imports-half-a-stream.md) | A second Python call imported the rest of a reader |
+| [1775](bugs/1775-unfinished-folders.md) | An unfinished job's folder, or a table's, loaded as plain files |
+| [1776](bugs/1776-source-takes-the-decisions-name.md) | A source could take the name of the decision log |
+| [1777](bugs/1777-resume-publishes-half-a-load.md) | `loads resume` published 5,000 of 8,000 rows |
 | [1800](bugs/1800-summary-lacks-a-field.md) | A later view's `latest_per` or `newest` was scored on nulls |
 | [1801](bugs/1801-whole-months-miss-rejects.md) | Whole months were not marked for a reject in their first month |
 | [1802](bugs/1802-month-ago-by-utc.md) | Under `ago: 1mo`, a derived feature over a stored view had UTC's time |
@@ -686,29 +712,29 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1810](bugs/1810-late-record-blanks-added-feature.md) | A view's added feature was a plain null if an older record came after the apply |
 | [1811](bugs/1811-hole-in-a-view-stops-ago.md) | One forgotten load of a batch view stopped every score of a model with `ago` |
 | [1812](bugs/1812-closed-hole-stops-scores.md) | Closing a hole between loads turned marked scores into refusals |
-| [1660](bugs/1660-gate-measures-undelivered-values.md) | A gate passed a bad version on values that its feed had not delivered |
-| [1661](bugs/1661-one-busy-key-ends-a-run.md) | One busy merchant blinded a monitor |
-| [1662](bugs/1662-stalled-part-blames-a-version.md) | A stalled shard of a second entity rolled back a sound model |
-| [1663](bugs/1663-measure-at-its-limit-fails.md) | A measure that was exactly at its limit failed |
-| [1664](bugs/1664-old-batch-view-is-promoted.md) | A view whose last load was 400 days old was promoted |
-| [1665](bugs/1665-model-error-shows-a-value.md) | A model's error showed a restricted value to every token |
-| [1770](bugs/1770-export-loses-a-shard.md) | An export that ran short of memory lost a shard, and succeeded |
-| [1771](bugs/1771-stopped-export-leaves-a-table.md) | A stopped, killed or failed export passed for a table |
-| [1772](bugs/1772-missing-header-ends-a-cursor.md) | A missing header ended an export's cursor |
-| [1773](bugs/1773-summary-hides-what-is-gone.md) | An export's summary did not say what was gone or late |
-| [1774](bugs/1774-second-try-imports-half-a-stream.md) | A second Python call imported the rest of a reader |
-| [1775](bugs/1775-unfinished-folders.md) | An unfinished job's folder, or a table's, loaded as plain files |
-| [1776](bugs/1776-source-takes-the-decisions-name.md) | A source could take the name of the decision log |
-| [1777](bugs/1777-resume-publishes-half-a-load.md) | `loads resume` published 5,000 of 8,000 rows |
+| [1830](bugs/1830-repeated-work-dies-silently.md) | One exception ended the supervisor of the Kafka readers for good |
+| [1831](bugs/1831-starved-compiler.md) | A node that restarted under load starved its compiler, and was ready while cold |
+| [1832](bugs/1832-door-refuses-what-could-wait.md) | Half a second of a crowded core had calls refused that could wait five |
+| [1833](bugs/1833-crowded-node-stays-ready.md) | A node whose core other programs took was not called slow |
+| [1834](bugs/1834-pause-blames-an-entity.md) | One pause got a dealer 409 for a minute |
+| [1835](bugs/1835-refusals-outlast-a-backlog.md) | Scores got 429 for seconds after a stream had caught up |
+| [1836](bugs/1836-healed-node-kept-out.md) | A sound node was kept out for minutes, and a verdict kept its first reason |
+| [1837](bugs/1837-unpaced-catch-up.md) | A node that returned was sent its log at full speed |
+| [1838](bugs/1838-stream-given-up.md) | A stream that was over 10 s behind no longer came first |
+| [1839](bugs/1839-hand-overs-and-empty-tests.md) | One hiccup cost seven hand-overs, and two tests could not fail |
+| [1840](bugs/1840-dealers-pause-every-team.md) | Scores of large dealers stopped every team for tenths of a second |
+| [1841](bugs/1841-broken-link-test-waits.md) | A failed trial of a link could go unnoted, and `BrokenLinkTest` ran out of time |
 | [1860](bugs/1860-two-names-of-a-field.md) | Under `renamed`, a record with both names kept whichever came last |
 | [1861](bugs/1861-spark-misses-columns.md) | Spark's writer missed a collated `DELETE`, and a field that was added during its shuffle |
-| [1700](bugs/1700-snapshot-undone-by-backlog.md) | Older changes undid the snapshot after a migration |
-| [1701](bugs/1701-composite-key-loses-rows.md) | A primary key of two columns lost rows |
-| [1702](bugs/1702-edited-reading-keeps-deleted-rows.md) | A mended time zone or path kept deleted rows |
-| [1703](bugs/1703-topic-without-its-snapshot.md) | A topic without its snapshot passed for an empty table |
-| [1704](bugs/1704-restored-database.md) | A database that went back in time kept its lost changes |
-| [1705](bugs/1705-clocks-and-positions-misorder.md) | A fast clock, a compressed log and a grown topic misordered changes |
-| [1706](bugs/1706-reload-counts-twice.md) | A table that was truncated and filled again counted twice |
+| [1862](bugs/1862-python-nulls-a-new-field.md) | Python stored nulls for a field that was added while its call ran |
+| [1863](bugs/1863-left-out-member-of-a-dict.md) | Python turned a dict's left-out member into a null |
+| [1864](bugs/1864-batch-erases-unseen-values.md) | A batch erased an optional value that its staging had not seen |
+| [1865](bugs/1865-one-table-two-readings.md) | Python and the command line read one table differently |
+| [1866](bugs/1866-wrapped-word-of-deletion.md) | A word of deletion was missed if it was padded, in bytes, nested or printed |
+| [1867](bugs/1867-booster-must-be-told-its-code.md) | A booster whose code for null looked like any value was served with other scores |
+| [1868](bugs/1868-usual-credit-models-refused.md) | Seven usual models were refused |
+| [1869](bugs/1869-retried-discard-says-none.md) | A retried discard or replay of rejects said that it had done nothing |
+| [1870](bugs/1870-binary-tensors-get-no-cause.md) | A call with binary tensors was not told to send JSON |
 | [1890](bugs/1890-changed-key-of-changes-an-answer.md) | Changing a field's `key_of` changed an old answer |
 | [1891](bugs/1891-reject-keeps-anothers-key.md) | A reject kept the key of a purged borrower |
 | [1892](bugs/1892-key-dated-ahead-outlives-purge.md) | A key in a row that was dated ahead outlived its purge |
@@ -720,27 +746,3 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1898](bugs/1898-inference-denies-a-withdrawal.md) | An inference call denied a withdrawal |
 | [1899](bugs/1899-reverted-patch-needs-purged-rows.md) | Reverting a patch made a holder's scores 410 |
 | [1900](bugs/1900-truncated-view-is-gone-for-good.md) | Under a retention, a truncated change feed's view was 410 for good |
-| [1830](bugs/1830-repeated-work-dies-silently.md) | One exception ended the supervisor of the Kafka readers for good |
-| [1831](bugs/1831-starved-compiler.md) | A node that restarted under load starved its compiler, and was ready while cold |
-| [1832](bugs/1832-door-refuses-what-could-wait.md) | Half a second of a crowded core had calls refused that could wait five |
-| [1833](bugs/1833-crowded-node-stays-ready.md) | A node whose core other programs took was not called slow |
-| [1834](bugs/1834-pause-blames-an-entity.md) | One pause got a dealer 409 for a minute |
-| [1835](bugs/1835-refusals-outlast-a-backlog.md) | Scores got 429 for seconds after a stream had caught up |
-| [1836](bugs/1836-healed-node-kept-out.md) | A sound node was kept out for minutes, and a verdict kept its first reason |
-| [1837](bugs/1837-unpaced-catch-up.md) | A node that returned was sent its log at full speed |
-| [1838](bugs/1838-stream-given-up.md) | A stream that was over 10 s behind no longer came first |
-| [1839](bugs/1839-hand-overs-and-empty-tests.md) | One hiccup cost seven hand-overs, and two tests could not fail |
-| [1707](bugs/1707-filtered-snapshot.md) | A filtered snapshot deleted rows, and a dropped TRUNCATE kept them |
-| [1708](bugs/1708-settings-that-drop-changes.md) | `apply` took settings that drop or alter changes |
-| [1709](bugs/1709-unseen-statements.md) | Statements changed rows unseen |
-| [1840](bugs/1840-dealers-pause-every-team.md) | Scores of large dealers stopped every team for tenths of a second |
-| [1841](bugs/1841-broken-link-test-waits.md) | A failed trial of a link could go unnoted, and `BrokenLinkTest` ran out of time |
-| [1862](bugs/1862-python-nulls-a-new-field.md) | Python stored nulls for a field that was added while its call ran |
-| [1863](bugs/1863-left-out-member-of-a-dict.md) | Python turned a dict's left-out member into a null |
-| [1864](bugs/1864-batch-erases-unseen-values.md) | A batch erased an optional value that its staging had not seen |
-| [1865](bugs/1865-one-table-two-readings.md) | Python and the command line read one table differently |
-| [1866](bugs/1866-wrapped-word-of-deletion.md) | A word of deletion was missed if it was padded, in bytes, nested or printed |
-| [1867](bugs/1867-booster-must-be-told-its-code.md) | A booster whose code for null looked like any value was served with other scores |
-| [1868](bugs/1868-usual-credit-models-refused.md) | Seven usual models were refused |
-| [1869](bugs/1869-retried-discard-says-none.md) | A retried discard or replay of rejects said that it had done nothing |
-| [1870](bugs/1870-binary-tensors-get-no-cause.md) | A call with binary tensors was not told to send JSON |

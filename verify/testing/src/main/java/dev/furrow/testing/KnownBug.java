@@ -7,8 +7,8 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that shows one of the known issues in the README. It runs, and fails the build
- * if it passes or if it fails in another way.
+ * Marks a test that shows one of the known issues in the README. It runs, and fails the build if it
+ * passes or if it fails in another way.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)

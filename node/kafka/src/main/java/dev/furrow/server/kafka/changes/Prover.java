@@ -222,7 +222,9 @@ final class Prover {
     }
   }
 
-  /** A stopped connector makes no heartbeats, so it can lose its slot and yet leave a whole chain. */
+  /**
+   * A stopped connector makes no heartbeats, so it can lose its slot and yet leave a whole chain.
+   */
   private boolean wasSilentBefore(ChangeStamp snapshot) {
     return sentAt + PROMPT < snapshot.sentAt();
   }

@@ -1,0 +1,84 @@
+# The checks on the way to 0.7.0
+
+Testers and second readers were models. From about the time that the first fixes were merged, the machine's host withheld 30 to 50% of its CPU, so no time here says much.
+`checks/` has the changes to outside scripts and checkers as patches, and `new-finds.patch` adds the scripts of the finds below.
+
+## Testers
+
+| Part | Finds | Still open |
+|---|---|---|
+| The core, with a record under faults | 7: an added feature read as a plain null, a monitor blamed a rival's lag, two holes between loads stopped scores, the archive's absence stopped scores and a rollback, and a revert gave 410 | None |
+| Clients and connectors | 7: `renamed` with both names, three ways in which Python and Spark turned values into nulls, a staged batch that erased later values, a resumed load that was published in part, and a retry's counts | None |
+| The operator's tools | 4: a restore from before a leap of time lost a row, a split and a shared topic kept a purged key, and a truncated view gave 410 | None |
+| The fixes to values, gates, decisions and going back | 5, of which the fixes had caused four: a shift on one pair, a group that dropped out, a retired stream's past, a mixed cluster's outage, and a value in a monitor's action | None |
+| The fixes to the archive and exports | 4: a relation over a spent reader, a recovery from before a leap, a key that starts with a dot, and a killed export's new folder | The recovery. pandas still takes that folder for empty, which the guide now says. |
+
+**No new tester has yet tried to break** the fixes to change feeds, erasure, the ways in, or the limits of load, nor those that answered the last two testers. The fixes to erasure and the ways in, and most of those to change feeds and exports,
+have tests that were only seen to pass. A tester ran 24 of their scripts again, which had failed on 0.6.0. Of those, 22 passed at once. `ops-1` passed at its second run, after a control got 401, probably from another cluster on its port.
+`7U-export-loses-a-shard` passed only as a looser copy, with 110 s for 30 and one attempt for six, so it is still to be run as it stands. It also takes the mark of an unfinished export for Parquet.
+
+These scripts of change feeds were not run after their fixes: `7F` 4, 8, 11, 12, 14 and the last case of 9, `7D-mariadb` and `7B-filtered-snapshot`. No real MySQL or MariaDB was run.
+
+### Leads
+
+- A change feed lagged by 3 to 4 s for a snapshot of 0.2 s. Compare that with 0.6.0 on a quiet machine.
+- A champion's dead feed may now block its replacement under `max_drop` or `max_shift`.
+- Rows that are posted before their producers name an added field sum as a plain 0.
+- A restore with `--at` may revive a shorter retention, and ignores a later `retired` or change of team. Restoring an instant of level 5 raises the level at once.
+- A retired keyed topic that is read beside a live stream with one lagging partition may miss a mark.
+- `renamed` ignores an alias that is another column's name. Python does not retry a proxy's 502 or 504.
+- 0.6.0's Python client writes an export's cursor, which has a key, into the Parquet files' metadata.
+- `register` refused an `XGBClassifier` of one tree that was fitted on two rows.
+- Taking the compiler's niceness out may have made `stale-loop` worse. It went stale on both releases.
+
+## The promise check
+
+| Seed | Build | Workloads and faults | Calls | Verdict |
+|---|---|---|---|---|
+| 81001 | 0.6.0's code | `one`, `broker`, `kill_all`, `pause`, `partition`, `shards` | 73,818 | Passed |
+| 81002 | The same | Power cuts, `nightly`, `one`, `split`, a restore | 75,024 | **Failed:** faults of `7P` that are since fixed, and five lagging reads on full cores, untraced |
+| 82001 | The same | The new `lifetimes.py`, with the archive away | 15,586 | **Failed:** a purge without the archive stopped scores |
+| 82002 | | Kills, pauses, a split | 10,385 | **Failed,** as its oracle lacked `conflicting`. The record then passed. |
+| 82003 | | Those, a wipe, `kill_all`, the archive away | 20,376 | **Failed** as 82001, and by an error of the checker |
+| 82004 | | Kills, pauses, a stop, a wipe, `kill_all`, a split | 18,419 | Passed |
+| 82005 | | The archive away | 16,820 | **Failed** as 82001, and for a hole under `ago` |
+| 82006 | | None | 16,533 | Passed |
+| 82007 | | Kills, pauses, a stop, wipes, `kill_all` | 24,000 | Passed |
+| 82008 | | Kills, stops, a pause, a split, the archive away | 17,347 | **Failed** as 82001 |
+| 79101 | `4edaf33e9` | `changes`: `broker`, `kill_all`, `one` | 28,866 | **Failed:** 91 reads lagged without a fault, by up to 7.6 s after a snapshot. No value was wrong. |
+| 79102 | The same | `core`, `entities`: `pause`, `kill_all`, `one` | 57,170 | Passed |
+| 79103 | The same | `changes`: `one` | 17,998 | **Failed:** 26 such reads, by up to 5.7 s |
+
+The last three ran with `promises-feed-marks.patch`. Its second reader found it looser in one way, which the new rule needs: a value may be marked beside a snapshot or `TRUNCATE`. The checks of values are unchanged.
+The lag was not traced, so a slowdown is not ruled out.
+
+## Tests and checks that changed
+
+| What | Second reading |
+|---|---|
+| `7O-going-back-cannot-read-spills` reads a restored cluster at its backup's instant | As strict. 0.5.0 alone gives `not_available` for the present too. |
+| `BatchThreadsTest`, `CompleteAndCurrentTest`, `PlacerTest`, `BackgroundTest`, `NamedKeysTest` | Stricter, or as strict |
+| The fault workload repeats a call that got `expired` | Slightly looser. It still records each attempt. |
+| `GateTest`, `ReportTest`, `FreshOrMarkedTest`, `DatabaseModelTest`, `HeavyScoresTest`, `test_streams.py` and the boosters' tests | They expect the new rules. `DatabaseModelTest` allows a mark during a reset. |
+| `SlowNodesTest` has 10 to 19 trials, for 4 | It follows the new limit on a rest. |
+| `GovernorTest` lost its test of the compiler's niceness, and `SpoolTest` that of overflow files | Both went with their code. `LateEntriesTest` checks that only late entries reach the disk. |
+| `AwkwardCallersTest` takes a 503 in place of a 409 | **Looser.** It no longer proves that a score is refused as too heavy. |
+| `ModelDatabase` gives each of MySQL's changes its own position | **Looser.** It no longer tests the order within one event. |
+| `EveryCrossingTest` asks only streams to have read the archive | **Looser** than its first form. Its batch sources never do, and nobody found out why. |
+
+## What the fixes cost
+
+`harrow` ran at 20,000 requests a second, by turns with 0.6.0, alone on a virtual machine of 32 cores, with [the figures' commands](../docs/figures.md#the-main-job). No run had a miss or a wrong answer.
+
+| Commit | Requests per CPU-second | p99, ms | Worst 10 s, ms | The cores' wait for their host, s |
+|---|---|---|---|---|
+| 0.6.0 | 3,655; 3,197; 3,621 | 5.8; 78; 8.5 | 17; 133; 24 | 23; 176; 85 |
+| `d9b3eaccf` | 2,974; 3,527; 3,179 | 408; 10; 146 | 507; 14; 225 | 647; 216; 165 |
+| 0.6.0 | 3,879; 3,715; 3,690 | 4.9; 6.2; 5.4 | 12; 23; 8.2 | 1.3; 3.4; 6.9 |
+| `4edaf33e9` | 3,935; 3,745; 3,954 | 4.3; 5.8; 4.6 | 5.9; 12; 7.4 | 1.1; 2.7; 1.5 |
+
+The first comparison gives 0.88 and the second 1.06, and both follow the host's waits. The two pairs with like, short waits differ by 1.5 and 0.8%, so the fixes together cost nothing that shows.
+Upkeep took 42.8 µs of a request for 40.6. No fix was timed by itself, and neither were change feeds, which now read each snapshot twice, or purges, which now read undeclared fields.
+
+## The whole suite
+
