@@ -267,10 +267,16 @@ class FreshOrMarkedTest {
     client.post(
         "/v1/models/%s/versions/1/gate-results".formatted(name),
         Map.of("check", "review", "passed", true, "evidence", "none needed"));
-    // Only a stated max_lag lets a view with one old load be promoted.
-    apply(batchView(name).replace("time: at,", "time: at, max_lag: 30d,"));
+    if (end == NOW) {
+      client.promote(name, Promotion.of(1));
+      return amount;
+    }
+    // It must be current when it is promoted.
+    Load recent = client.begin(LoadRequest.load(name + "@v1", new TimeRange(end, NOW)));
+    recent.stage(Body.json(List.of(Map.of("borrower", 0, "at", Times.format(end), "amount", 1))));
+    recent.publish();
     client.promote(name, Promotion.of(1));
-    apply(batchView(name));
+    client.post("/v1/loads/" + recent.id() + "/revert", Map.of("reason", "a mistake"));
     return amount;
   }
 
