@@ -82,3 +82,17 @@ Upkeep took 42.8 µs of a request for 40.6. No fix was timed by itself, and neit
 
 ## The whole suite
 
+| Commit | Result |
+|---|---|
+| `0ab519c88` | **Stopped** after 27 minutes and 22 of 566 jobs, beside other work. `ShortMixTest` and `RollingUpgradeTest` failed on pauses and lag at a load of 150. Four Python cases wanted an unknown category named, which a model's refusal now does again. |
+| `4edaf33e9` | **Failed:** 5,244 passed and 5 failed, in 49 minutes, with 30 to 49% of the CPU withheld and a tester beside it. |
+
+| Of those five | Cause |
+|---|---|
+| Two of `DebeziumChangesTest` | The product: [a sound snapshot passed for a filtered one](bugs/1707-filtered-snapshot.md). Fixed. |
+| `FreshOrMarkedTest` | It promoted a view of three weeks ago, which is now refused. It promotes beside a recent load, and reverts that. |
+| `RollingUpgradeTest` | Writes paused for 3.7 s, where 3 are allowed, as the leader stopped. The election alone took 1.3 s. |
+| `HeavyMonitorsTest` | A monitor had not run in five minutes. A node that is short of CPU holds refusals and paces monitors. |
+
+The last two are put down to the host. Unchanged, both passed their one run at `afe7711f6` with about a tenth of the CPU withheld. That shows no cause, and neither was compared with 0.6.0 under the same shortage.
+`ReleasedFormatsTest` still has no folder of 0.4.0 or 0.6.0, though `GoingBackTest` opens a cluster that the real 0.6.0 wrote.
