@@ -9,7 +9,9 @@ import java.util.function.LongSupplier;
  * refusals.
  *
  * <p>A reader hears of the topic's end only with each fetch, which may bring a second's work. The
- * backlog seems to shrink in between, so a trend is measured from one such news to another.
+ * backlog seems to shrink in between, so a trend is measured from one such news to another. It
+ * leaps when the reader gains partitions or steps back for a shard, so only what shows twice in a
+ * row counts.
  */
 public final class Backlog {
   /** Records come in batches, so a shorter span shows no trend. */
@@ -18,10 +20,11 @@ public final class Backlog {
   /** An end that has not moved for so long is that of a silent topic. */
   private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** A reader that queues for a core for less of its time would go little faster with its own. */
-  private static final double STARVED = 0.2;
-
   private static final long UNKNOWN = -1;
+
+  private record Trend(long behindNanos, double growth) {
+    static final Trend NONE = new Trend(0, 0);
+  }
 
   private final Governor governor;
   private final LongSupplier waitedNanos;
@@ -30,9 +33,10 @@ public final class Backlog {
   private long leftAtBegin;
   private long leftLast;
   private long read;
+  private Trend before = Trend.NONE;
   private long behindNanos;
   private double growth;
-  private boolean wouldGain;
+  private double curable;
   private boolean isBehind;
 
   public Backlog(Governor governor, long now) {
@@ -61,9 +65,16 @@ public final class Backlog {
       long waited = left == 0 ? UNKNOWN : waitedNanos.getAsLong();
       double queued = waitedAtBegin == UNKNOWN ? 0 : (double) (waited - waitedAtBegin) / span;
       waitedAtBegin = waited;
-      behindNanos = read == 0 ? 0 : (long) ((double) span * left / read);
-      growth = read == 0 ? 0 : (double) (left - leftAtBegin) / read;
-      wouldGain = queued > STARVED && (behindNanos < Governor.LOST_NANOS || couldCatchUp(queued));
+      Trend trend =
+          read == 0
+              ? Trend.NONE
+              : new Trend(
+                  (long) ((double) span * left / read), (double) (left - leftAtBegin) / read);
+      behindNanos = Math.min(trend.behindNanos(), before.behindNanos());
+      growth = Math.min(trend.growth(), before.growth());
+      before = trend;
+      boolean isLost = behindNanos >= Governor.LOST_NANOS && !couldCatchUp(queued);
+      curable = isLost ? 0 : queued / Math.max(1 - queued, Double.MIN_NORMAL);
       spanBeganAt = now;
       leftAtBegin = left;
       read = 0;
@@ -71,7 +82,7 @@ public final class Backlog {
     boolean wasBehind = isBehind;
     isBehind = left > 0 && behindNanos >= Governor.CAUGHT_UP_NANOS;
     if (isBehind) {
-      governor.noteStream(this, behindNanos, growth, wouldGain, now);
+      governor.noteStream(this, behindNanos, growth, curable, now);
     } else if (wasBehind) {
       governor.noteCaughtUp(this);
     }

@@ -39,7 +39,6 @@ final class Door {
   private final Waits forLoop = new Waits();
   private final Inflow inflow = new Inflow();
   private final Governor governor;
-  private final Overload overload;
 
   /** When the loop will have rested enough for the work that it has done. */
   private long restedAt;
@@ -51,12 +50,8 @@ final class Door {
   Door(Governor governor, long now) {
     this.governor = governor;
     window = new DoorWindow(now);
-    overload =
-        new Overload(
-            () -> !hasReserves && governor.isShortOfCpu(),
-            () -> window.isNarrowed() || governor.loopShare() < 1,
-            () -> inflow.share() / governor.loopShare());
-    queue = new FairQueue(MOST_ON_DISK_OF_A_TEAM, overload);
+    queue =
+        new FairQueue(MOST_ON_DISK_OF_A_TEAM, new Overload(this::tooManyCome, window::isNarrowed));
     restedAt = now;
     reportedAt = now;
   }
@@ -89,7 +84,6 @@ final class Door {
         hasReserves ? 0 : (double) (ofLoop.ran() + ofLoop.waited()) / Math.max(1, now - reportedAt);
     inflow.note(queue.takeArrivals(), served, ofLoop, now - reportedAt);
     served = 0;
-    overload.noteBusy(busy, now - reportedAt);
     governor.noteWaits(forLoop, forDisk, busy);
     reportedAt = now;
     governor.noteLoop(ofLoop.ran(), ofLoop.waited(), now);
@@ -106,6 +100,10 @@ final class Door {
       long from = began - restedAt > 0 ? began : restedAt;
       restedAt = now + Math.min(from - now + (long) (spent / share), LONGEST_REST_NANOS);
     }
+  }
+
+  private boolean tooManyCome() {
+    return !hasReserves && inflow.share() > governor.loopShare();
   }
 
   private FairQueue.Turns turnsAt(long now) {

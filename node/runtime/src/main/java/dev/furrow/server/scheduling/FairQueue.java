@@ -66,6 +66,11 @@ final class FairQueue {
   private int underWay;
   private int shedInARow;
 
+  /** Whether a thread has found no job since the last one came. */
+  private boolean isIdle;
+
+  private long idleSince;
+
   /** What the busy teams have had. */
   private long level;
 
@@ -81,26 +86,27 @@ final class FairQueue {
   }
 
   void add(Ticket ticket, Runnable task, long now) {
+    Line line = join(ticket, now);
     if (overload != null) {
       overload.noteArrival(fresh, now);
     }
     if (!halved.holdsAt(now)) {
       halved.happened(now);
-      lines.values().forEach(line -> line.spentLately /= 2);
+      lines.values().forEach(each -> each.spentLately /= 2);
     }
     fresh++;
     arrivals++;
-    join(ticket).fresh.addLast(new Job(ticket, task, now, Kind.NEW));
+    line.fresh.addLast(new Job(ticket, task, now, Kind.NEW));
   }
 
   /** For a part of a request that another node has admitted. */
   void addAdmitted(Ticket ticket, Runnable task, long now) {
-    join(ticket).admitted.addLast(new Job(ticket, task, now, Kind.PART));
+    join(ticket, now).admitted.addLast(new Job(ticket, task, now, Kind.PART));
   }
 
   /** For work that has had a turn here already. */
   void resume(Ticket ticket, Runnable task, long now) {
-    join(ticket).admitted.addFirst(new Job(ticket, task, now, Kind.RESUMED));
+    join(ticket, now).admitted.addFirst(new Job(ticket, task, now, Kind.RESUMED));
   }
 
   /** The next job, if any may run. One that is shed runs too, as far as its ticket's check. */
@@ -110,6 +116,10 @@ final class FairQueue {
 
   /** The same, of only some jobs. New ones may be shed even while none gets a turn. */
   @Nullable Job poll(long now, Turns turns, boolean mayShed) {
+    if (isEmpty() && !isIdle) {
+      isIdle = true;
+      idleSince = now;
+    }
     Overload.State state =
         mayShed && overload != null && oldestNew() instanceof Job oldest
             ? overload.judge(fresh, oldest, now)
@@ -193,7 +203,7 @@ final class FairQueue {
           && 2 * line.spentLately >= usual
           && Overload.isLate(first, now)
           && first.ticket().shed()) {
-        Objects.requireNonNull(overload).noteShed(now);
+        Objects.requireNonNull(overload).noteShed();
         shedInARow++;
         return taken(line, line.fresh.removeFirst());
       }
@@ -266,7 +276,11 @@ final class FairQueue {
     return job;
   }
 
-  private Line join(Ticket ticket) {
+  private Line join(Ticket ticket, long now) {
+    if (isIdle && overload != null) {
+      overload.noteIdle(Math.max(0, now - idleSince));
+    }
+    isIdle = false;
     Line line = lineOf(ticket);
     if (line.isEmpty()) {
       line.spent = Math.max(line.spent, level - CREDIT_NANOS);

@@ -29,7 +29,10 @@ public final class Governor {
   /** A write passes dozens of threads and a read one or two, so equal turns would stop writes. */
   private static final double STARVED_SHARE = 0.05;
 
-  /** A stream that competes with requests is held about this far behind. */
+  /** A stream that is less behind has time to catch up by itself, since scores allow it five. */
+  private static final long BEARABLE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** One that has needed the loops' time is held about this far behind. */
   private static final double AIM_SECONDS = 0.3;
 
   /** One that is less behind has caught up. */
@@ -45,7 +48,7 @@ public final class Governor {
   static final long LOST_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** The shortfall of a stream that needs nothing. */
-  private static final double CONTENT = -AIM_SECONDS / CATCH_UP_SECONDS;
+  private static final double CONTENT = -MOST_GAIN;
 
   /** How much of a shortfall one review takes from the loops. More would swing. */
   private static final double RESPONSE = 0.3;
@@ -147,14 +150,12 @@ public final class Governor {
    * Hears from a topic's reader how far behind it is.
    *
    * @param growth by how many records its backlog has grown for each that it read
-   * @param wouldGain whether more of a core would help it
+   * @param curable how much faster it would go with a core to itself, as a part of its pace
    */
   synchronized void noteStream(
-      Backlog reader, long behindNanos, double growth, boolean wouldGain, long now) {
-    forgetOldShortfalls(now);
-    Shortfall found = new Shortfall(wouldGain ? shortfall(behindNanos, growth) : CONTENT, now);
-    // The last cut may be why it has its core.
-    streams.merge(reader, found, (last, _) -> wouldGain || last.part() == CONTENT ? found : last);
+      Backlog reader, long behindNanos, double growth, double curable, long now) {
+    double part = Math.min(shortfall(behindNanos, growth), curable + CONTENT);
+    streams.put(reader, new Shortfall(part, now));
   }
 
   synchronized void noteCaughtUp(Backlog reader) {
@@ -207,14 +208,14 @@ public final class Governor {
       double needed = isShortOfCpu ? shortfall.getAsDouble() : CONTENT;
       loopShare = Math.clamp(share * Math.exp(-RESPONSE * needed), LEAST_SHARE, 1);
     }
-    paceBackground(now);
+    paceBackground(shortfall.isPresent(), now);
   }
 
-  private void paceBackground(long now) {
+  private void paceBackground(boolean aStreamIsBehind, long now) {
     if (forLoops.count() > FEW_REQUESTS) {
       long span = Math.max(now - reviewedAt, REVIEW_NANOS);
       // Loops that never queue for a core would gain nothing from one.
-      boolean isLate = isShortOfCpu && (forLoops.areLate() || aLoopIsFull);
+      boolean isLate = isShortOfCpu && (forLoops.areLate() || aLoopIsFull || aStreamIsBehind);
       ofCores.review(isLate || loopShare < 1, span, now);
       ofDisk.review(forDisk.areLate(), span, now);
     }
@@ -228,7 +229,7 @@ public final class Governor {
   private OptionalDouble worstShortfall(long applying, boolean lacksCores, long now) {
     double growth = (double) (applying - applyingNanos) / REVIEW_NANOS;
     applyingNanos = applying;
-    forgetOldShortfalls(now);
+    streams.values().removeIf(stream -> now - stream.at() > MEMORY_NANOS);
     DoubleStream ofApplying =
         applying < CAUGHT_UP_NANOS || applying > LOST_NANOS
             ? DoubleStream.empty()
@@ -237,11 +238,10 @@ public final class Governor {
         .max();
   }
 
-  private void forgetOldShortfalls(long now) {
-    streams.values().removeIf(stream -> now - stream.at() > MEMORY_NANOS);
-  }
-
-  private static double shortfall(long behindNanos, double growth) {
+  private double shortfall(long behindNanos, double growth) {
+    if (loopShare == 1 && behindNanos < BEARABLE_NANOS) {
+      return CONTENT;
+    }
     double behind = behindNanos / 1e9;
     double gain = Math.min((behind - AIM_SECONDS) / CATCH_UP_SECONDS, MOST_GAIN);
     return Math.clamp(growth + gain, -1, 1);

@@ -15,10 +15,6 @@ final class Lately {
     at = now;
   }
 
-  void forget() {
-    ever = false;
-  }
-
   boolean holdsAt(long now) {
     return ever && now - at < spanNanos;
   }

@@ -2,14 +2,14 @@ package dev.furrow.server.scheduling;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import java.util.function.DoubleSupplier;
 
 /**
- * Tells lasting overload from a burst or a pause, by all the new jobs of one {@link FairQueue}.
+ * Tells lasting overload from a burst, a pause or a slow spell, by all the jobs of one {@link
+ * FairQueue}. Nothing is shed while it could still be answered in its time.
  *
- * <p>As in CoDel, only a queue that stands is cut short. One that shrinks is the rest of a burst,
- * and is given time. So is one that grows because its thread is slower than usual, which may end at
- * any moment. One that grows because more jobs come than the thread ever does is not.
+ * <p>The waits alone would not show an overload, since callers that have run out of connections
+ * keep a queue of their own, out of sight. So it counts for how long jobs have been late with no
+ * time to spare, and spare time pays that off. See journal/idle-misses.md.
  */
 final class Overload {
   enum State {
@@ -21,8 +21,8 @@ final class Overload {
     OVERLOADED
   }
 
-  /** How long jobs must keep coming to a queue that never clears before any is shed. */
-  static final Duration PATIENCE = Duration.ofSeconds(1);
+  /** At twice the capacity, callers that wait a second begin to give up only after so long. */
+  static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /** The same, if the caller has said that it can wait much longer. */
   static final Duration MOST_PATIENCE = Duration.ofSeconds(3);
@@ -36,185 +36,127 @@ final class Overload {
   /** A long wait in a shorter queue means a slow machine or slow jobs, not too many. */
   static final int FEW_JOBS = 32;
 
-  /** No more than this since the queue was clear are a burst, however slowly they come. */
+  /** No more than this since there was time to spare are a burst, however slowly they come. */
   static final int SMALL_BURST = 1_000;
 
   /** An overloaded queue keeps so many, or slow jobs would leave its thread idle. */
   private static final int JOBS_KEPT = 3;
 
-  /** An overload goes on for as long as jobs are shed no further apart than this. */
-  private static final long GOES_ON_NANOS = Duration.ofMillis(75).toNanos();
+  private static final long SPAN_NANOS = Duration.ofMillis(75).toNanos();
 
-  /** Shedding clears the queue, which must not earn the same overload all its patience again. */
-  private static final long WARY_NANOS = Duration.ofSeconds(2).toNanos();
+  /** Few enough that the oldest jobs still have time, if the growth ends sooner. */
+  private static final int SPANS_OF_GROWTH = 6;
 
-  /**
-   * A thread with time to spare makes up for a stall as short as this, even just after refusing.
-   */
-  private static final long STALL_NANOS = Duration.ofMillis(20).toNanos();
+  /** Even an overloaded thread is idle for up to this part of its time, while others stall. */
+  private static final double NO_ROOM = 0.1;
 
-  private static final long CLEAR_NANOS = Duration.ofMillis(2).toNanos();
-  private static final long TREND_NANOS = Duration.ofMillis(75).toNanos();
-
-  /** The first of these may be only a pause's arrivals. */
-  private static final int TRENDS_OF_GROWTH = 2;
-
-  /** The queue grows if one arrival in so many is left over. */
-  private static final int LEFT_ONE_IN = 20;
+  /** A caller that states none is taken to wait so long. One that states less expires alone. */
+  private static final long LEAST_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The clients' default. A caller that waits longer would rather be late than refused. */
   private static final long USUAL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** A thread that is usually this busy takes many times a stall's length to make up for it. */
-  private static final double SATURATED = 0.85;
-
-  private static final double EASY = 0.6;
-  private static final double USUAL_OVER_NANOS = Duration.ofMillis(600).toNanos();
-
-  private final BooleanSupplier isShortOfCpu;
+  private final BooleanSupplier tooManyCome;
   private final BooleanSupplier isHeldBack;
-  private final DoubleSupplier inflow;
-  private final Lately goesOn = new Lately(GOES_ON_NANOS);
-  private final Lately wary = new Lately(WARY_NANOS);
-  private long clearAt;
-  private long joinedAt;
-  private long joinedSinceClear;
-  private long joinedSinceEasy;
-  private double usuallyBusy;
-  private boolean wasEasy;
 
-  private long trendBeganAt;
-  private int lengthBefore;
-  private int joinedInTrend;
+  private boolean isOverloaded;
+  private long strainNanos;
+  private long joinedUnderStrain;
   private int growingFor;
+  private boolean shrinks;
 
-  /** When the queue was last clear, or lost a quarter of the longest that it had been since. */
-  private long shrankAt;
-
-  private int longest;
+  private long spanBeganAt;
+  private int lengthBefore;
+  private int joined;
+  private int shed;
+  private int late;
+  private boolean oldestIsLate;
+  private long idleNanos;
 
   /**
-   * Unless one of the two holds, a queue may grow only until more threads are put to work.
-   *
-   * @param isHeldBack whether new jobs wait for a stream, or for admitted ones that queue somewhere
-   * @param inflow see {@link Inflow#share}
+   * @param tooManyCome whether the queue would grow even if its threads had their usual pace
+   * @param isHeldBack whether admitted jobs queue elsewhere, so that idle time shows no room
    */
-  Overload(BooleanSupplier isShortOfCpu, BooleanSupplier isHeldBack, DoubleSupplier inflow) {
-    this.inflow = inflow;
-    this.isShortOfCpu = isShortOfCpu;
+  Overload(BooleanSupplier tooManyCome, BooleanSupplier isHeldBack) {
+    this.tooManyCome = tooManyCome;
     this.isHeldBack = isHeldBack;
   }
 
   /** For a pool, whose queue also grows while its threads wait for a disk. */
   static Overload onlyLasting() {
-    return new Overload(() -> false, () -> false, () -> 0);
+    return new Overload(() -> false, () -> false);
   }
 
   /** A new job joins so many others. */
   void noteArrival(int length, long now) {
-    if (length == 0) {
-      markClear(0, now);
-    } else if (now - trendBeganAt >= TREND_NANOS) {
-      // A queue keeps its length once its callers have no connection left, or wait for answers.
-      int leftOver = joinedInTrend / LEFT_ONE_IN;
-      boolean grew = length - lengthBefore > (wary.holdsAt(now) ? -leftOver : leftOver);
-      growingFor = grew ? Math.min(growingFor + 1, TRENDS_OF_GROWTH) : Math.max(growingFor - 1, 0);
-      beginTrend(length, now);
-      if (length < longest / 4 * 3) {
-        shrankAt = now;
-        longest = length;
-      }
-      longest = Math.max(longest, length);
+    if (now - spanBeganAt >= SPAN_NANOS) {
+      review(length, now);
     }
-    joinedAt = now;
-    joinedSinceClear++;
-    joinedSinceEasy++;
-    joinedInTrend++;
+    joined++;
+    joinedUnderStrain++;
+    late += length > 0 && oldestIsLate ? 1 : 0;
   }
 
-  /**
-   * For a span of time, the queue's one thread has had a core or wanted one for that part of it.
-   */
-  void noteBusy(double part, long spanNanos) {
-    usuallyBusy = part + (usuallyBusy - part) * Math.exp(-spanNanos / USUAL_OVER_NANOS);
-    boolean isEasy = part < EASY;
-    if (isEasy) {
-      joinedSinceEasy = 0;
-    }
-    // Otherwise a node that stalls every second would go on refusing at any load.
-    if (isEasy && wasEasy && !isHeldBack.getAsBoolean()) {
-      wary.forget();
-    }
-    wasEasy = isEasy;
+  /** A thread has had nothing to do for so long. */
+  void noteIdle(long nanos) {
+    idleNanos += nanos;
+  }
+
+  void noteShed() {
+    shed++;
   }
 
   /** What a queue of so many, with that as its oldest, has come to. */
   State judge(int length, FairQueue.Job oldest, long now) {
+    oldestIsLate = isLate(oldest, now);
+    if (isOverloaded) {
+      return length > JOBS_KEPT && oldestIsLate ? State.OVERLOADED : State.BEARABLE;
+    }
     long waited = now - oldest.since();
-    boolean isWary = wary.holdsAt(now);
-    boolean cannotCatchUp = isWary && (usuallyBusy > SATURATED || isHeldBack.getAsBoolean());
-    boolean isKnown = cannotCatchUp || goesOn.holdsAt(now);
-    if (isKnown
-        ? waited < CLEAR_NANOS
-        : (length < FEW_JOBS / 2 && !isWary) || waited < BEARABLE_WAIT.toNanos() / 4) {
-      markClear(length, now);
+    if (length < FEW_JOBS || waited <= BEARABLE_WAIT.toNanos()) {
       return State.BEARABLE;
     }
-    long stood = joinedAt - clearAt;
-    if (isKnown) {
-      boolean stands = cannotCatchUp ? isLate(oldest, now) : stood > STALL_NANOS;
-      return length > JOBS_KEPT && stands ? State.OVERLOADED : State.BEARABLE;
-    }
-    if (waited <= BEARABLE_WAIT.toNanos() || length < (isWary ? JOBS_KEPT : FEW_JOBS)) {
-      return State.BEARABLE;
-    }
-    long timeout = oldest.ticket().statedTimeoutAt(oldest.since());
-    boolean grows =
-        growingFor > 0
-            && timeout <= USUAL_TIMEOUT_NANOS
-            && (isShortOfCpu.getAsBoolean() || isHeldBack.getAsBoolean());
-    boolean canWait = waited < (timeout > 0 ? timeout : PATIENCE.toNanos()) / 4 * 3;
-    // A caller that has not said how long it waits may have a queue of its own, out of sight.
-    boolean isHopeless = grows && (timeout == 0 || !canWait || inflow.getAsDouble() > 1);
-    boolean hasLasted = (timeout > 0 ? joinedAt - shrankAt : stood) > patienceFor(timeout);
+    long timeout = Math.max(oldest.ticket().statedTimeoutAt(oldest.since()), LEAST_TIMEOUT_NANOS);
+    boolean canWait = waited < timeout / 4 * 3;
+    boolean isFlooded =
+        growingFor > 0 && timeout <= USUAL_TIMEOUT_NANOS && tooManyCome.getAsBoolean();
+    long patience = Math.clamp(timeout / 3 * 2, PATIENCE.toNanos(), MOST_PATIENCE.toNanos());
+    boolean hasLasted =
+        (strainNanos >= patience && !shrinks)
+            || (growingFor >= SPANS_OF_GROWTH && (isFlooded || !canWait));
     // A burst that trickles through a client's few connections must not pass for overload.
-    if ((isWary || joinedSinceClear > SMALL_BURST)
-        && (hasLasted || (isHopeless && growingFor >= TRENDS_OF_GROWTH))) {
+    if (hasLasted && joinedUnderStrain > SMALL_BURST) {
+      isOverloaded = true;
+      strainNanos = PATIENCE.toNanos();
       return State.OVERLOADED;
     }
-    if (isHopeless
-        && usuallyBusy > SATURATED
-        && joinedSinceEasy > SMALL_BURST
-        && length >= 2 * FEW_JOBS) {
-      return State.OVERLOADED;
-    }
-    return grows && canWait ? State.GROWING : State.BEARABLE;
-  }
-
-  void noteShed(long now) {
-    goesOn.happened(now);
-    wary.happened(now);
+    return isFlooded && canWait ? State.GROWING : State.BEARABLE;
   }
 
   static boolean isLate(FairQueue.Job job, long now) {
     return now - job.since() > LONGEST_WAIT.toNanos();
   }
 
-  private static long patienceFor(long timeout) {
-    return Math.clamp(timeout / 3 * 2, PATIENCE.toNanos(), MOST_PATIENCE.toNanos());
-  }
-
-  private void markClear(int length, long now) {
-    clearAt = shrankAt = now;
-    longest = length;
-    joinedSinceClear = length;
-    growingFor = 0;
-    beginTrend(length, now);
-  }
-
-  private void beginTrend(int length, long now) {
-    trendBeganAt = now;
+  private void review(int length, long now) {
+    long span = now - spanBeganAt;
+    double room = (double) idleNanos / span - (double) shed / Math.max(1, joined);
+    boolean isStrained =
+        isOverloaded
+            ? room < NO_ROOM || isHeldBack.getAsBoolean()
+            : room < NO_ROOM && 2 * late > joined;
+    // A span that a pause has drawn out counts like any other.
+    long change = isStrained ? SPAN_NANOS : (long) (-span * Math.max(1, room / NO_ROOM - 1));
+    Duration most = isOverloaded ? PATIENCE : MOST_PATIENCE;
+    strainNanos = Math.clamp(strainNanos + change, 0, most.toNanos());
+    isOverloaded &= strainNanos > PATIENCE.toNanos() / 4 * 3;
+    growingFor = length > lengthBefore ? growingFor + 1 : 0;
+    shrinks = length < lengthBefore;
+    joinedUnderStrain = strainNanos == 0 ? length : joinedUnderStrain;
+    spanBeganAt = now;
     lengthBefore = length;
-    joinedInTrend = 0;
+    joined = 0;
+    shed = 0;
+    late = 0;
+    idleNanos = 0;
   }
 }

@@ -87,7 +87,7 @@ class FairQueueTest {
     assertThat(caller.longestWait).isLessThanOrEqualTo(Overload.BEARABLE_WAIT.toNanos());
 
     caller.gap = 2 * QUICK;
-    run(Duration.ofMillis(100));
+    run(Duration.ofMillis(250));
     caller.forget();
     for (int i = 0; i < 5_000; i++) {
       caller.send();

@@ -25,7 +25,7 @@ class GovernorTest {
   private static final double USUAL = 0.6 * CAPACITY;
 
   @ParameterizedTest
-  @CsvSource({"1, 1.2, 1", "60, 1.2, 2", "1, 1.5, 3", "60, 1.5, 4"})
+  @CsvSource({"1, 2, 1", "60, 2, 2", "1, 1.5, 3", "60, 1.5, 4"})
   void overloadIsRefusedPromptlyAndIsForgottenOnceItEnds(int teams, double times, long seed) {
     SimulatedCluster cluster = new SimulatedCluster(seed);
     Callers all = cluster.add("team", teams, times * CAPACITY);
@@ -80,23 +80,57 @@ class GovernorTest {
     }
   }
 
-  /** Each stall's backlog would take ten times as long to work off, and all of it would be late. */
+  /** Its doors can't see how many come, or not at first, so they bear it for two seconds. */
+  @ParameterizedTest
+  @CsvSource({"1.2, 1000000", "1.2, 500", "1.5, 500", "1.5, 2000", "3, 500", "3, 2000"})
+  void aMildOrHiddenOverloadIsShedAndLeavesNoPenalty(double times, int connections) {
+    SimulatedCluster cluster = new SimulatedCluster(21);
+    Callers all = cluster.add("team", 60, USUAL);
+    all.connections = connections;
+    cluster.run(ofSeconds(1));
+
+    all.rate = times * CAPACITY;
+    cluster.runWithStalls(ofSeconds(4));
+    all.takeTally();
+    cluster.run(ofSeconds(2));
+    Tally during = all.takeTally();
+    assertThat(during.answered()).isGreaterThan(2 * CAPACITY * 8 / 10);
+    assertThat(during.p99Millis()).isLessThan(25);
+
+    all.rate = 0.8 * CAPACITY;
+    cluster.runWithStalls(ofSeconds(1));
+    all.takeTally();
+    cluster.runWithStalls(ofSeconds(4));
+    assertThat(all.takeTally().missed()).isZero();
+  }
+
+  /** As when one of three machines is lost, and the others' hosts stop their cores now and then. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 2_000, 1_000_000})
+  void halfAsManyRequestsAgainCostNoMissWhileThereIsRoomForThem(int connections) {
+    SimulatedCluster cluster = new SimulatedCluster(22);
+    Callers all = cluster.add("team", 60, 0.55 * CAPACITY);
+    all.connections = connections;
+    cluster.runWithStalls(ofSeconds(2));
+
+    all.rate *= 1.5;
+    cluster.nodes.forEach(node -> node.pausedUntil = cluster.now + 150 * MS);
+    cluster.runWithStalls(ofSeconds(10));
+
+    assertThat(all.takeTally().missed()).isZero();
+  }
+
   @Test
-  void aClusterThatIsAlmostFullRefusesWhatStallsLeaveBehind() {
+  void aClusterThatIsAlmostFullAnswersWhatStallsLeaveBehind() {
     SimulatedCluster cluster = new SimulatedCluster(11);
     Callers all = cluster.add("team", 60, 0.92 * CAPACITY);
 
-    for (int stall = 0; stall < 12; stall++) {
-      if (stall == 4) {
-        all.takeTally();
-      }
-      cluster.run(ofMillis(700));
+    for (int stall = 0; stall < 4; stall++) {
+      cluster.run(ofMillis(1_500));
       cluster.nodes.forEach(node -> node.pausedUntil = cluster.now + 40 * MS);
     }
 
-    Tally tally = all.takeTally();
-    assertThat(tally.late()).isLessThan(0.03);
-    assertThat(tally.refused).isLessThan(tally.answered() / 10);
+    assertThat(all.takeTally().missed()).isZero();
   }
 
   @Test
@@ -224,20 +258,15 @@ class GovernorTest {
     Callers all = cluster.add("team", teams, 0.8 * CAPACITY);
     Node reader = cluster.nodes.getFirst();
     reader.streamNeeds = 0.7;
-    Tally whole = new Tally();
 
     for (int second = 0; second < 20; second++) {
       cluster.run(ofSeconds(1));
       assertThat(reader.streamLagMillis()).isLessThan(1_500);
       Tally tally = all.takeTally();
       assertThat(tally.answered()).isGreaterThan(CAPACITY / 8);
-      // The doors are overloaded one after another, and each first bears a burst's worth.
-      if (second >= 3) {
-        assertThat(tally.p99Millis()).as("second %d", second).isLessThan(25);
-      }
-      whole.latencies.addAll(tally.latencies);
+      // The doors are overloaded one after another, and each first lets its callers wait.
+      assertThat(tally.p99Millis()).as("second %d", second).isLessThan(second < 5 ? 1_000 : 25);
     }
-    assertThat(whole.p99Millis()).isLessThan(50);
   }
 
   /** Between two fetches the backlog seems to shrink, however fast it grows. */
@@ -269,6 +298,41 @@ class GovernorTest {
       governor.noteLoop(160 * MS, 60 * MS, now);
       assertThat(governor.loopShare()).isOne();
     }
+  }
+
+  @Test
+  void partitionsThatAreTakenOverCostTheLoopsNothing() {
+    assertThat(leastShareBeside(30_000, 30_000, 450_000, 430_000, 410_000)).isOne();
+    assertThat(leastShareBeside(30_000, 30_000, 450_000, 470_000, 490_000))
+        .as("a backlog that goes on growing")
+        .isLessThan(0.9);
+  }
+
+  @Test
+  void aShortBacklogThatSwingsWithEachFetchCostsTheLoopsNothing() {
+    assertThat(leastShareBeside(5_000, 5_000, 30_000, 60_000, 5_000, 30_000, 5_000)).isOne();
+  }
+
+  /**
+   * @param backlogs as a reader hears every 400 ms, which reads 150,000 records a second and queues
+   *     for a core a third of its time
+   */
+  private static double leastShareBeside(long... backlogs) {
+    Governor governor = new SimulatedCluster(0).nodes.getFirst().governor;
+    AtomicLong readerWaited = new AtomicLong();
+    Backlog reader = new Backlog(governor, readerWaited::get, 0);
+    double least = 1;
+    long now = 0;
+    for (long left : backlogs) {
+      now += 400 * MS;
+      readerWaited.addAndGet(133 * MS);
+      reader.note(60_000, left, now);
+      for (long at = now; at < now + 400 * MS; at += 100 * MS) {
+        governor.noteLoop(200 * MS, 100 * MS, at);
+        least = Math.min(least, governor.loopShare());
+      }
+    }
+    return least;
   }
 
   @Test
@@ -345,7 +409,7 @@ class GovernorTest {
     Governor governor = Governor.OF_PROCESS;
     Backlog reader = new Backlog(governor, 0);
     for (long now = 0; now < 2_000 * MS; now += 100 * MS) {
-      governor.noteStream(reader, 1_000 * MS, 0.5, true, now);
+      governor.noteStream(reader, 1_000 * MS, 0.5, 1, now);
       governor.noteLoop(50 * MS, 50 * MS, now);
     }
     assertThat(governor.loopShare()).isEqualTo(Governor.LEAST_SHARE);

@@ -4,11 +4,13 @@ import dev.furrow.store.pacing.Allowance;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Random;
 import java.util.stream.Stream;
 
@@ -33,6 +35,12 @@ final class SimulatedCluster {
   static final class Tally {
     final LongArrayList latencies = new LongArrayList();
     int refused;
+    int unsent;
+
+    /** By callers that wait a second. */
+    long missed() {
+      return refused + unsent + latencies.longStream().filter(nanos -> nanos > 1_000 * MS).count();
+    }
 
     int answered() {
       return latencies.size();
@@ -60,6 +68,27 @@ final class SimulatedCluster {
 
     /** How long they say that they wait. */
     Duration timeout = Ticket.FOREVER;
+
+    /** How many more scores they can have under way. Others wait a second for a connection. */
+    int connections = Integer.MAX_VALUE;
+
+    private final Queue<Score> unsent = new ArrayDeque<>();
+
+    private void sendWhatMay() {
+      while (connections > 0 && unsent.poll() instanceof Score next) {
+        if (now - next.sentAt > 1_000 * MS) {
+          tally.unsent++;
+        } else {
+          connections--;
+          next.arrive();
+        }
+      }
+    }
+
+    private void noteReply() {
+      connections++;
+      sendWhatMay();
+    }
 
     /** Since the last call. */
     Tally takeTally() {
@@ -228,10 +257,22 @@ final class SimulatedCluster {
     }
   }
 
+  /** Each node loses its core about once a second, for 5 to 50 ms. */
+  void runWithStalls(Duration duration) {
+    for (long end = now + duration.toNanos(); now < end; run(Duration.ofMillis(10))) {
+      for (Node node : nodes) {
+        if (random.nextInt(100) == 0) {
+          node.crowdedUntil = now + random.nextInt(5, 50) * MS;
+        }
+      }
+    }
+  }
+
   private void send(Callers from, Account team) {
     // A door compares this with the simulated time. No score checks it against the real one.
     long deadline = now + from.timeout.toNanos();
-    new Score(from, Ticket.forRead(team, deadline)).arrive();
+    from.unsent.add(new Score(from, Ticket.forRead(team, deadline)));
+    from.sendWhatMay();
   }
 
   private Node anyNode() {
@@ -258,6 +299,7 @@ final class SimulatedCluster {
     private void begin() {
       if (ticket.wasShed()) {
         from.tally.refused++;
+        from.noteReply();
         return;
       }
       place = home.door.window.enter();
@@ -283,6 +325,7 @@ final class SimulatedCluster {
       }
       home.door.window.leave(place, ticket.longestQueueNanos());
       from.tally.latencies.add(now - sentAt);
+      from.noteReply();
     }
   }
 }
