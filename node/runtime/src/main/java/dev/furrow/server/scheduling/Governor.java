@@ -47,6 +47,9 @@ public final class Governor {
   /** A step that is so far behind helps no score soon, so a brief cut would gain nothing. */
   static final long LOST_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** One for its reader, which can use no more, and one for storing what that reads. */
+  private static final int CORES_OF_A_STREAM = 2;
+
   /** The shortfall of a stream that needs nothing. */
   private static final double CONTENT = -MOST_GAIN;
 
@@ -102,7 +105,9 @@ public final class Governor {
   private long ranNanos;
   private long waitedNanos;
   private long applyingNanos;
+  private double coresLeft;
 
+  private final int cores;
   private final Leftovers ofCores;
   private final Leftovers ofDisk;
   private final Waits forLoops = new Waits();
@@ -110,13 +115,15 @@ public final class Governor {
   private boolean aLoopIsFull;
   private long reviewedAt;
 
-  Governor(Leftovers ofCores, Leftovers ofDisk) {
+  Governor(int cores, Leftovers ofCores, Leftovers ofDisk) {
+    this.cores = cores;
     this.ofCores = ofCores;
     this.ofDisk = ofDisk;
   }
 
   private static Governor ofProcess(int cores) {
     return new Governor(
+        cores,
         Leftovers.ofCores(cores, Background.UPKEEP.cpu(), Background.BULK.cpu()),
         Leftovers.ofDisk(cores, Background.UPKEEP.disk(), Background.BULK.disk()));
   }
@@ -154,8 +161,10 @@ public final class Governor {
    */
   synchronized void noteStream(
       Backlog reader, long behindNanos, double growth, double curable, long now) {
-    double part = Math.min(shortfall(behindNanos, growth), curable + CONTENT);
-    streams.put(reader, new Shortfall(part, now));
+    // Beside cores that the loops leave, threads still queue for up to as long as they run.
+    boolean hasItsCores = coresLeft >= CORES_OF_A_STREAM * Math.max(1, streams.size());
+    double cure = curable + (hasItsCores ? -1 : CONTENT);
+    streams.put(reader, new Shortfall(Math.min(shortfall(behindNanos, growth), cure), now));
   }
 
   synchronized void noteCaughtUp(Backlog reader) {
@@ -196,6 +205,7 @@ public final class Governor {
     if (waitedNanos > 4 * ranNanos && late.newsNanos() > LATE_NANOS) {
       writesStarved.happened(now);
     }
+    coresLeft = cores - (double) ranNanos / Math.max(now - reviewedAt, REVIEW_NANOS);
     ranNanos = 0;
     waitedNanos = 0;
     OptionalDouble shortfall = worstShortfall(late.applyingNanos(), writesLackCores, now);

@@ -309,6 +309,29 @@ class GovernorTest {
   }
 
   @Test
+  void aReaderThatFallsBehindTakesNoTimeFromLoopsThatLeaveItTwoCores() {
+    assertThat(shareOnEightCores(5, 35)).isOne();
+    assertThat(shareOnEightCores(7, 35)).as("they leave one").isLessThan(0.9);
+    assertThat(shareOnEightCores(2, 70)).as("other programs take the rest").isLessThan(0.9);
+  }
+
+  private static double shareOnEightCores(int usedByLoops, int readerQueuesPercent) {
+    Governor governor =
+        new Governor(
+            8,
+            Leftovers.ofCores(8, new Allowance(), new Allowance()),
+            Leftovers.ofDisk(8, new Allowance(), new Allowance()));
+    AtomicLong readerWaited = new AtomicLong();
+    Backlog reader = new Backlog(governor, readerWaited::get, 0);
+    for (long now = 0; now < 3_000 * MS; now += 100 * MS) {
+      readerWaited.addAndGet(readerQueuesPercent * MS);
+      reader.note(25_000, 500_000 + 50 * now / MS, now);
+      governor.noteLoop(usedByLoops * 100 * MS, usedByLoops * 50 * MS, now);
+    }
+    return governor.loopShare();
+  }
+
+  @Test
   void aShortBacklogThatSwingsWithEachFetchCostsTheLoopsNothing() {
     assertThat(leastShareBeside(5_000, 5_000, 30_000, 60_000, 5_000, 30_000, 5_000)).isOne();
   }
@@ -409,7 +432,7 @@ class GovernorTest {
     Governor governor = Governor.OF_PROCESS;
     Backlog reader = new Backlog(governor, 0);
     for (long now = 0; now < 2_000 * MS; now += 100 * MS) {
-      governor.noteStream(reader, 1_000 * MS, 0.5, 1, now);
+      governor.noteStream(reader, 1_000 * MS, 0.5, 2, now);
       governor.noteLoop(50 * MS, 50 * MS, now);
     }
     assertThat(governor.loopShare()).isEqualTo(Governor.LEAST_SHARE);
@@ -470,6 +493,7 @@ class GovernorTest {
     Allowance bulk = new Allowance();
     Governor governor =
         new Governor(
+            4,
             Leftovers.ofCores(4, new Allowance(), bulk),
             Leftovers.ofDisk(4, new Allowance(), new Allowance()));
     Door door = new Door(governor, 0);

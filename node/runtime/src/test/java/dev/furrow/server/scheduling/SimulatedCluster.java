@@ -137,6 +137,7 @@ final class SimulatedCluster {
     final Worker bulk = new Worker();
     final Governor governor =
         new Governor(
+            1,
             Leftovers.ofCores(1, upkeep.allowance, bulk.allowance),
             Leftovers.ofDisk(1, new Allowance(), new Allowance()));
     private final Door door = new Door(governor, now);
