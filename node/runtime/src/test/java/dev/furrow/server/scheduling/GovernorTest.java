@@ -326,7 +326,7 @@ class GovernorTest {
     for (long now = 0; now < 3_000 * MS; now += 100 * MS) {
       readerWaited.addAndGet(readerQueuesPercent * MS);
       reader.note(25_000, 500_000 + 50 * now / MS, now);
-      governor.noteLoop(usedByLoops * 100 * MS, usedByLoops * 50 * MS, now);
+      governor.noteLoop(100 * MS * usedByLoops, 50 * MS * usedByLoops, now);
     }
     return governor.loopShare();
   }
