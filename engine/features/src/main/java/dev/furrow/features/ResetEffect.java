@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * Marks a mirror's values while a truncation or snapshot replaces its rows, since the shard then
- * has old ones beside the new.
+ * has old ones beside the new, and while the shard has only a part of some transaction.
  */
 final class ResetEffect {
   static final ResetEffect NONE = new ResetEffect(Catalog.EMPTY, new Availability.Group[0]);

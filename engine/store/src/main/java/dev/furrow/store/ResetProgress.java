@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far one shard has got with the last truncation or snapshot of a mirror.
+ * How far one shard has got with the last truncation or snapshot of a mirror, and when its rows were
+ * not those of any one commit.
  *
  * @param reset null if it has had none
  * @param lanesRead those that are read past the reset's end
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param steps how many it has taken, with all resets
  * @param changedAt the acceptance time of the last
  * @param turns the acceptance times at which it became pending and ceased to be, by turns
+ * @param tears the same for writes that ended within a transaction
  */
 public record ResetProgress(
     @Nullable ChangeStamp reset,
@@ -29,22 +31,39 @@ public record ResetProgress(
     long sweptSince,
     long steps,
     long changedAt,
-    List<Long> turns) {
+    List<Long> turns,
+    Tears tears) {
   public static final ResetProgress NONE =
-      new ResetProgress(null, Set.of(), 0, Times.BEGINNING, 0, Times.BEGINNING, List.of());
+      new ResetProgress(null, Set.of(), 0, Times.BEGINNING, 0, Times.BEGINNING, List.of(), Tears.NONE);
+
+  /**
+   * @param through when the last change of those writes was sent
+   */
+  public record Tears(List<Long> turns, long through) {
+    public static final Tears NONE = new Tears(List.of(), Times.BEGINNING);
+
+    public boolean areOpen() {
+      return turns.size() % 2 == 1;
+    }
+  }
 
   /** Whether the last reset is not swept yet. */
   public boolean isPending() {
     return turns.size() % 2 == 1;
   }
 
-  public boolean wasPendingAt(long asOf) {
+  /** Whether the shard may have had rows that its database never had together. */
+  public boolean wasBetweenCommitsAt(long asOf) {
+    return wasOnAt(turns, asOf) || wasOnAt(tears.turns, asOf);
+  }
+
+  private static boolean wasOnAt(List<Long> turns, long asOf) {
     int place = Collections.binarySearch(turns, asOf);
     return (place < 0 ? -place - 1 : place + 1) % 2 == 1;
   }
 
   /** Two turns at one instant come to nothing. */
-  private List<Long> turnedAt(long at) {
+  private static List<Long> turned(List<Long> turns, long at) {
     return !turns.isEmpty() && turns.getLast() == at
         ? List.copyOf(turns.subList(0, turns.size() - 1))
         : Stream.concat(turns.stream(), Stream.of(at)).toList();
@@ -68,17 +87,24 @@ public record ResetProgress(
 
   public ResetProgress begun(ChangeStamp next, long at) {
     return new ResetProgress(
-        next, Set.of(), 0, sweptSince, steps + 1, at, isPending() ? turns : turnedAt(at));
+        next, Set.of(), 0, sweptSince, steps + 1, at, isPending() ? turns : turned(turns, at), tears);
   }
 
   public ResetProgress read(int lane, int among, long at) {
     Set<Integer> lanes = new HashSet<>(lanesRead);
     lanes.add(lane);
-    return new ResetProgress(reset, lanes, among, sweptSince, steps + 1, at, turns);
+    return new ResetProgress(reset, lanes, among, sweptSince, steps + 1, at, turns, tears);
   }
 
   public ResetProgress swept(long at) {
     return new ResetProgress(
-        reset, Set.of(), 0, requireNonNull(reset).sentAt(), steps + 1, at, turnedAt(at));
+        reset, Set.of(), 0, requireNonNull(reset).sentAt(), steps + 1, at, turned(turns, at), tears);
+  }
+
+  /** With {@link Times#BEGINNING}, the shard is whole again. */
+  public ResetProgress tornThrough(long sentAt, long at) {
+    boolean stays = tears.areOpen() == (sentAt != Times.BEGINNING);
+    Tears next = new Tears(stays ? tears.turns : turned(tears.turns, at), sentAt);
+    return new ResetProgress(reset, lanesRead, laneCount, sweptSince, steps + 1, changedAt, turns, next);
   }
 }

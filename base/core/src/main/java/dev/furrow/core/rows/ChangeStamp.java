@@ -53,7 +53,12 @@ public record ChangeStamp(
      * A change of MySQL's or MariaDB's, from level 7 on. A compressed transaction gives one
      * position to all of its changes.
      */
-    BINLOG_CHANGE;
+    BINLOG_CHANGE,
+    /**
+     * From level 7 on. Says that its write may end within a transaction, with changes that were
+     * sent by then. The shard is whole again once its watermark is later.
+     */
+    TEAR;
 
     /** Whether it has a place in the database's log. */
     public boolean isLogged() {
@@ -158,7 +163,7 @@ public record ChangeStamp(
 
   /** Whether every shard gets it. */
   public boolean isOfWholeTable() {
-    return kind == Kind.TRUNCATION || kind == Kind.SNAPSHOT || kind == Kind.SWEPT;
+    return kind == Kind.TRUNCATION || kind == Kind.SNAPSHOT || kind == Kind.SWEPT || kind == Kind.TEAR;
   }
 
   /** The row that carries such a one to a shard. No erasure reaches its time. */

@@ -36,6 +36,12 @@ public final class Row {
       set(source, 0, source.length);
     }
 
+    void setToCopyOf(Text other) {
+      if (other.length > 0) {
+        set(Arrays.copyOfRange(other.bytes, other.offset, other.offset + other.length));
+      }
+    }
+
     @Override
     public String toString() {
       return new String(bytes, offset, length, UTF_8);
@@ -60,6 +66,32 @@ public final class Row {
     values = new long[fieldCount];
     texts = new Text[fieldCount];
     Arrays.setAll(texts, field -> new Text());
+  }
+
+  /** One that shares no bytes with its input. */
+  public Row copy() {
+    Row copy = new Row(present.length);
+    copy.entity.setToCopyOf(entity);
+    copy.textId.setToCopyOf(textId);
+    copy.entityHash = entityHash;
+    copy.numericId = numericId;
+    copy.retraction = retraction;
+    copy.stamp = stamp;
+    for (int field = 0; field < present.length; field++) {
+      if (present[field]) {
+        copy.set(field, values[field]).texts[field].setToCopyOf(texts[field]);
+      }
+    }
+    return copy.time(eventTime).availableAt(availableAt).provenance(provenance);
+  }
+
+  /** About how much of the heap a {@link #copy} takes, with its stamp. */
+  public long heapBytes() {
+    long bytes = 320L + entity.length + textId.length;
+    for (Text text : texts) {
+      bytes += 56 + text.length;
+    }
+    return bytes;
   }
 
   /** Forgets everything; all fields become null. */

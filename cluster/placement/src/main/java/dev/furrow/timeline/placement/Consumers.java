@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import dev.furrow.core.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,13 @@ final class Consumers {
     return willing.isEmpty() ? topic : new Plan(topic).make();
   }
 
+  /** A database's transaction may span all partitions, and each shard gets it in one write. */
+  private boolean needsOneReader(Partitions topic) {
+    return catalog.findTable(topic.tableId()) instanceof Table table
+        && table.isMirror()
+        && catalog.cluster().level().isAtLeast(Level.V0_7);
+  }
+
   private boolean isGone(String node) {
     return catalog.findNode(node) == null || roster.isDead(node);
   }
@@ -114,7 +122,10 @@ final class Consumers {
     Plan(Partitions topic) {
       this.topic = topic;
       long marks = (long) topic.count() * catalog.placements().size();
-      mostReaders = (int) Math.max(topic.demand().readers(), Math.ceilDiv(marks, MARKS_PER_READER));
+      mostReaders =
+          needsOneReader(topic)
+              ? 1
+              : (int) Math.max(topic.demand().readers(), Math.ceilDiv(marks, MARKS_PER_READER));
       owners = new TreeMap<>(topic.owners());
       owners.values().forEach(ofTopic::add);
       proven.addAll(owners.values());

@@ -18,6 +18,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.function.Supplier;
+import dev.furrow.registry.Command;
+import static java.util.Objects.requireNonNull;
 import org.junit.jupiter.api.Test;
 
 class ConsumersTest {
@@ -178,6 +181,32 @@ class ConsumersTest {
     Partitions quiet = after(loaded(start(800, all), 1), all);
 
     assertThat(Set.copyOf(quiet.owners().values())).hasSize(20);
+  }
+
+  @Test
+  void aChangeFeedHasOneReaderThroughGrowthAndADeath() {
+    var cluster = new PlacedCluster(4, 3, 4);
+    cluster.defineTopic(
+        6,
+        """
+        format: debezium, table: public.s, connector: {topic.prefix: db, heartbeat.interval.ms: 1000, \
+        heartbeat.action.query: 'SELECT furrow.heartbeat()', notification.enabled.channels: sink, \
+        exactly.once.support: required, producer.override.transactional.id: furrow, \
+        notification.sink.topic.name: notes, skipped.operations: none, decimal.handling.mode: string, \
+        event.converting.failure.handling.mode: fail, value.converter.replace.null.with.default: false, \
+        value.converter: org.apache.kafka.connect.json.JsonConverter}""");
+    Supplier<Partitions> topic = () -> cluster.catalog().partitions().iterator().next();
+    cluster.afterEachChange =
+        () -> assertThat(Set.copyOf(topic.get().owners().values())).hasSizeLessThan(2);
+    cluster.run(ofSeconds(2));
+    cluster.apply(new Command.ReportPartitions(topic.get().tableId(), 9));
+    cluster.run(ofSeconds(2));
+    String first = requireNonNull(topic.get().owners().get(0));
+    assertThat(topic.get().ownedBy(first)).hasSize(9);
+
+    cluster.kill(first);
+    cluster.run(ofSeconds(5));
+    assertThat(topic.get().owners()).hasSize(9).doesNotContainValue(first);
   }
 
   @Test

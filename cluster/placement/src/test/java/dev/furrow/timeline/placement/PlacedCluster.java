@@ -106,11 +106,16 @@ final class PlacedCluster {
 
   /** Defines a source whose topic has {@code partitioner: furrow}. */
   void defineRangedTopic(int partitions) {
+    defineTopic(partitions, "partitioner: furrow");
+  }
+
+  void defineTopic(int partitions, String lines) {
     String yaml =
         """
         sources: [{name: s, team: t, entity: e, id: i, time: at, watermark: caught_up,
-                   kafka: {brokers: 'b:1', topic: s, partitioner: furrow}}]
-        """;
+                   kafka: {brokers: 'b:1', topic: s, %s}}]
+        """
+            .formatted(lines);
     apply(new Command.Apply(DefinitionParser.parse(List.of(new SourceFile("s.yaml", yaml))), null));
     apply(new Command.ReportPartitions(catalog().table("s").id(), partitions));
   }

@@ -116,6 +116,11 @@ public final class Lanes {
     return lane < known.length ? known[lane].position : LanePosition.NONE;
   }
 
+  /** The table's, as the last write left it. */
+  long watermark() {
+    return least.value();
+  }
+
   long watermark(long at, boolean onlyKept) {
     return least.at(at, onlyKept);
   }

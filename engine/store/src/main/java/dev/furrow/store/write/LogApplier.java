@@ -202,7 +202,9 @@ public final class LogApplier {
     }
     for (ShardWrite.Rider stream : progress) {
       int id = stream.tableId();
-      lanesOrNew(id).apply(resets.holdBack(id, stream.marks(), acceptedAt), acceptedAt, appender);
+      Lanes lanes = lanesOrNew(id);
+      lanes.apply(resets.holdBack(id, stream.marks(), acceptedAt), acceptedAt, appender);
+      resets.mend(id, lanes.watermark(), acceptedAt);
     }
     return true;
   }

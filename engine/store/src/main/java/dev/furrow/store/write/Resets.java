@@ -61,10 +61,28 @@ final class Resets {
   /** Takes a stamp that is of the whole table. Each may come many times. */
   void take(int tableId, ChangeStamp stamp, long acceptedAt) {
     ResetProgress progress = of(tableId);
-    if (stamp.kind() == ChangeStamp.Kind.SWEPT
-        ? progress.isDueForSweep() && requireNonNull(progress.reset()).sentAt() == stamp.sentAt()
-        : progress.isNews(stamp)) {
+    boolean isStep =
+        switch (stamp.kind()) {
+          case SWEPT ->
+              progress.isDueForSweep() && requireNonNull(progress.reset()).sentAt() == stamp.sentAt();
+          // A table that has had no reset is not whole in the first place.
+          case TEAR -> progress.reset() != null && stamp.sentAt() > progress.tears().through();
+          default -> progress.isNews(stamp);
+        };
+    if (isStep) {
       note(tableId, stamp, 0, 0, acceptedAt);
+    }
+  }
+
+  /**
+   * Call it once a write's marks are applied. A watermark comes with every change before some
+   * heartbeat, so one that has passed all the others leaves the rows of that commit.
+   */
+  void mend(int tableId, long watermark, long acceptedAt) {
+    ResetProgress.Tears tears = of(tableId).tears();
+    if (tears.areOpen() && watermark > tears.through()) {
+      ChangeStamp none = ChangeStamp.unlogged(ChangeStamp.Kind.TEAR, false, Times.BEGINNING, 0);
+      note(tableId, none, 0, 0, acceptedAt);
     }
   }
 
@@ -114,7 +132,11 @@ final class Resets {
     if (laneCount > 0) {
       return before.read(lane, laneCount, at);
     }
-    return stamp.kind() == ChangeStamp.Kind.SWEPT ? before.swept(at) : before.begun(stamp, at);
+    return switch (stamp.kind()) {
+      case SWEPT -> before.swept(at);
+      case TEAR -> before.tornThrough(stamp.sentAt(), at);
+      default -> before.begun(stamp, at);
+    };
   }
 
   private ResetProgress recall(StoreTable table) {

@@ -42,7 +42,7 @@ public final class ConnectorWatch implements AutoCloseable {
   private final Problems problems;
   private final ProofStore store;
   private final SnapshotLog log;
-  private volatile long vouchedThrough = Times.BEGINNING;
+  private volatile long[] promise = {Times.BEGINNING};
 
   /** The notifications are read as far as they went at this {@code nanoTime}. */
   private volatile long notesReadAt = System.nanoTime();
@@ -92,9 +92,9 @@ public final class ConnectorWatch implements AutoCloseable {
     return log.last();
   }
 
-  /** The connector has sent every change that was committed by this time. */
+  /** That of the newest {@link ProvenCommit}. */
   public long[] promises() {
-    return new long[] {vouchedThrough};
+    return promise;
   }
 
   /** Returns once a snapshot's row is of the last {@link #snapshot}, an earlier one, or a gap. */
@@ -156,16 +156,15 @@ public final class ConnectorWatch implements AutoCloseable {
       heardAt = heard.isEmpty() ? heardAt : System.nanoTime();
       long now = timeline.time();
       readToEnd(notes);
-      long through =
+      List<ProvenCommit> proven =
           keeper != null
               ? keeper.take(heard)
               : heard.stream()
-                  .mapToLong(beat -> Math.min(beat.committedAt(), beat.sentAt()))
-                  .max()
-                  .orElse(Times.BEGINNING);
+                  .map(beat -> new ProvenCommit(Math.min(beat.committedAt(), beat.sentAt()), beat.place()))
+                  .toList();
       String objection = store.objection(log.resetAt());
       if (!areOld && objection == null) {
-        vouchedThrough = Math.max(vouchedThrough, Math.min(through, now));
+        proven.forEach(commit -> promise(commit, now));
       }
       boolean isSilent = System.nanoTime() - heardAt > SILENCE_NANOS;
       report(
@@ -173,6 +172,14 @@ public final class ConnectorWatch implements AutoCloseable {
               ? "the connector's heartbeats can't be read: " + fault
               : problem(
                   isSilent, objection != null || keeper == null ? objection : keeper.objection()));
+    }
+  }
+
+  /** One that is no later may be a repeat, with a part of some later transaction sent before it. */
+  private void promise(ProvenCommit commit, long now) {
+    long through = Math.min(commit.through(), now);
+    if (through > promise[0]) {
+      promise = new ProvenCommit(through, commit.place()).toPromise();
     }
   }
 

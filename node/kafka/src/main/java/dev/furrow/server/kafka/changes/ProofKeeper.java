@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a {@link Prover} what the topics have, and stores how far it has come. */
@@ -73,8 +74,8 @@ final class ProofKeeper implements Prover.Surroundings, AutoCloseable {
     }
   }
 
-  /** Returns the time through which they prove the table, or {@link Times#BEGINNING}. */
-  long take(List<Heartbeat> heard) {
+  /** Returns those of them that prove the table. */
+  List<ProvenCommit> take(List<Heartbeat> heard) {
     if (statements instanceof FollowedTopic ddl) {
       ddl.readToEnd(
           record -> unlogged.add(ddl.decoder.schemaChange(record.value())),
@@ -84,10 +85,10 @@ final class ProofKeeper implements Prover.Surroundings, AutoCloseable {
     if (snapshot != null && prover.awaitsCountOf(snapshot)) {
       var _ = count(snapshot); // Beside the snapshot, so that little is left at its end.
     }
-    long through = Times.BEGINNING;
+    List<ProvenCommit> proven = new ArrayList<>();
     for (Heartbeat beat : heard) {
       if (prover.take(beat, snapshot) && vouches(beat) && prover.isSettled(snapshot)) {
-        through = Math.max(through, prover.through(beat));
+        proven.add(new ProvenCommit(prover.through(beat), beat.place()));
       }
     }
     if (prover.isSettled(snapshot)) {
@@ -96,8 +97,8 @@ final class ProofKeeper implements Prover.Surroundings, AutoCloseable {
     }
     // The sweep that a watermark sets off looks at what was stored of its snapshot.
     return !store.canStore() || (stored != null && stored.snapshotAt() == prover.snapshotAt())
-        ? through
-        : Times.BEGINNING;
+        ? proven
+        : List.of();
   }
 
   private boolean vouches(Heartbeat beat) {

@@ -45,7 +45,7 @@ final class Prover {
   }
 
   /** A clock that is put back by less changes no order that matters. */
-  private static final long SMALL_STEP = Times.SECOND;
+  static final long SMALL_STEP = Times.SECOND;
 
   /** A new slot's log starts within this time of its snapshot. */
   private static final long SLOT_SLACK = 2 * Times.SECOND;

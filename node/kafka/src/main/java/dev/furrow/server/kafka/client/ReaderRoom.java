@@ -13,6 +13,7 @@ public final class ReaderRoom {
   private static final long EQUAL_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final long SPARE_BYTES = Runtime.getRuntime().maxMemory() / 12 / SPARES;
   private static final int LEAST = 128 << 10;
+  private static final int MOST_HELD = 64 << 20;
 
   private static final Semaphore FREE_SPARES = new Semaphore(SPARES);
   private static final ThreadLocal<Boolean> HAS_SPARE = ThreadLocal.withInitial(() -> false);
@@ -56,6 +57,15 @@ public final class ReaderRoom {
 
   public static long pipelineBytesWithoutSpare(int shards) {
     return pipelineOf(equalShare, shards);
+  }
+
+  /** The changes that a mirror's reader may keep until their transactions are whole. */
+  public static long heldBytes() {
+    return Math.min(share() / 2, MOST_HELD);
+  }
+
+  public static long heldBytesWithoutSpare() {
+    return Math.min(equalShare / 2, MOST_HELD);
   }
 
   private static long pipelineOf(long share, int shards) {

@@ -43,7 +43,12 @@ public final class ChangeDecoder {
       @Nullable ChangeStamp stamp,
       List<Row> rows,
       @Nullable Fault fault,
-      @Nullable List<String> keyColumns) {}
+      @Nullable List<String> keyColumns) {
+    /** Whether its fault may concern any entity. */
+    public boolean isUntraced() {
+      return fault != null && fault.entity() == null;
+    }
+  }
 
   /**
    * Why a record must be kept as a reject.
@@ -55,6 +60,11 @@ public final class ChangeDecoder {
       String reason, @Nullable EntityKey entity, @Nullable Row row, boolean mayHaveTwin) {
     Fault(String reason, @Nullable EntityKey entity, @Nullable Row row) {
       this(reason, entity, row, false);
+    }
+
+    /** One that stays valid when the next record is read. */
+    public Fault copy() {
+      return new Fault(reason, entity, row == null ? null : row.copy(), mayHaveTwin);
     }
 
     public @Nullable RejectMark markFor(Reject reject, Table table, long readAt) {

@@ -53,12 +53,14 @@ record Envelope(JsonNode tree) {
         };
     requireOwn(connector);
     boolean isOfView = connector.viewId() != null;
-    long sentAt = timeIn(tree);
-    if (!kind.isLogged()) {
-      return ChangeStamp.unlogged(kind, isOfView, sentAt, 0);
-    }
-    long[] position = position();
+    return kind.isLogged()
+        ? logged(kind, isOfView)
+        : ChangeStamp.unlogged(kind, isOfView, timeIn(tree), 0);
+  }
 
+  private ChangeStamp logged(Kind kind, boolean isOfView) {
+    long sentAt = timeIn(tree);
+    long[] position = position();
     return new ChangeStamp(
         kind,
         isOfView,
@@ -100,11 +102,17 @@ record Envelope(JsonNode tree) {
     }
     return text("connector").equals("postgresql")
         ? Heartbeat.ofMessage(
-            madeAt(),
-            timeIn(tree),
+            placeOfHeartbeat(),
             table -> connector.isOfTable(text("db") + "." + table),
             tree.path("message").path("prefix").asString(""))
-        : new Heartbeat(madeAt(), timeIn(tree), true, inRow.get(), null);
+        : new Heartbeat(placeOfHeartbeat(), true, inRow.get(), null);
+  }
+
+  /** Oracle's positions are those of statements, so there only the sending orders commits. */
+  private ChangeStamp placeOfHeartbeat() {
+    return text("connector").equals("oracle")
+        ? ChangeStamp.unlogged(Kind.SNAPSHOT, false, timeIn(tree), madeAt())
+        : logged(isOfBinlog() ? Kind.BINLOG_CHANGE : Kind.CHANGE, false);
   }
 
   /** Oracle's own time is that of the statement. */

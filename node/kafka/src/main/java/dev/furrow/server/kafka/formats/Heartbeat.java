@@ -5,20 +5,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import dev.furrow.core.rows.ChangeStamp;
 import tools.jackson.databind.JsonNode;
 
 /**
  * One that has passed through its database's log.
  *
- * @param committedAt by the database's clock. All that was committed by then has been sent.
- * @param sentAt by the connector's clock
+ * @param place its times, and its position if that follows the order of commits
  * @param isRow whether it is the change of a table, as in any database but PostgreSQL
  * @param unlogged what it reports of a table; null if it should report on that, and does not
  * @param link null unless the heartbeats name each other
  */
 public record Heartbeat(
-    long committedAt,
-    long sentAt,
+    ChangeStamp place,
     boolean isRow,
     @Nullable List<Unlogged> unlogged,
     @Nullable Link link) {
@@ -48,19 +47,28 @@ public record Heartbeat(
     }
   }
 
+  /** By the database's clock. All that was committed by then has been sent. */
+  public long committedAt() {
+    return place.madeAt();
+  }
+
+  /** By the connector's clock. */
+  public long sentAt() {
+    return place.sentAt();
+  }
+
   /** Reads what {@code deploy/postgres-heartbeat.sql} emits. Others may send any text there. */
   static Heartbeat ofMessage(
-      long committedAt, long sentAt, Predicate<String> table, String prefix) {
+      ChangeStamp place, Predicate<String> table, String prefix) {
     try {
       JsonNode message = Json.MAPPER.readTree(prefix);
       return new Heartbeat(
-          committedAt,
-          sentAt,
+          place,
           false,
           reportOn(table, message.path("furrow")),
           linkIn(message.path("furrow_link")));
     } catch (RuntimeException notOurs) {
-      return new Heartbeat(committedAt, sentAt, false, null, null);
+      return new Heartbeat(place, false, null, null);
     }
   }
 

@@ -499,7 +499,7 @@ final class Bookmarks implements AutoCloseable {
     consumer.seek(named(partition), position.forSeek());
   }
 
-  private Position position(int partition) {
+  Position position(int partition) {
     return new Position(offsets[partition], epochs[partition], print(partition));
   }
 

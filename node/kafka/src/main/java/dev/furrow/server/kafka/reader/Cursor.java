@@ -1,6 +1,5 @@
 package dev.furrow.server.kafka.reader;
 
-import dev.furrow.catalog.shards.FeedKey;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Erasure;
@@ -9,12 +8,10 @@ import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.Times;
-import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.Unlinkings;
 import dev.furrow.server.ingest.WriterHeartbeat;
-import dev.furrow.server.kafka.changes.ConnectorLag;
 import dev.furrow.server.kafka.client.Assignment;
 import dev.furrow.server.kafka.client.Fetches;
 import dev.furrow.server.kafka.client.LogSampler;
@@ -38,6 +35,9 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import dev.furrow.server.kafka.client.Position;
+import java.util.Objects;
+import dev.furrow.catalog.shards.FeedKey;
 import org.jspecify.annotations.Nullable;
 
 /** One place in a node's partitions, and the feeds of the shards that are at or near that place. */
@@ -73,8 +73,11 @@ final class Cursor implements AutoCloseable {
   private final Bookmarks place;
   private final Fetches fetches;
   private final long[] watermarks;
-  private final boolean isMirror;
-  private final ConnectorLag connectorLag;
+  private final @Nullable Position[] stops;
+
+  /** Null unless the table is a mirror. */
+  private final @Nullable ChangeGate changes;
+
   private final BadRecords bad;
   private final FieldWatch fields;
   private final SnapshotWatch snapshots;
@@ -103,8 +106,6 @@ final class Cursor implements AutoCloseable {
     this.fetches = fetches;
     this.context = context;
     topic = context.topic();
-    isMirror = context.assignment().table().isMirror();
-    connectorLag = new ConnectorLag(topic.partitionCount());
     clocks =
         new LaneClocks(
             context.assignment().rule(), topic.partitionCount(), context.watch().confirmations());
@@ -112,6 +113,7 @@ final class Cursor implements AutoCloseable {
     this.map = map;
     byShard = new ShardFeed[map.idLimit()];
     watermarks = new long[topic.partitionCount()];
+    stops = new Position[topic.partitionCount()];
     deletedKeys = new ByteBuffer[topic.partitionCount()];
     rejectedKeys = new ByteBuffer[topic.partitionCount()];
     lastRead = new long[topic.partitionCount()];
@@ -129,6 +131,10 @@ final class Cursor implements AutoCloseable {
             context.decoder(),
             context.destination()::unnamedFields,
             context.destination()::noteNamed);
+    changes =
+        context.assignment().table().isMirror()
+            ? new ChangeGate(context, place, feeds, stops, new ToFeeds())
+            : null;
   }
 
   Fetches fetches() {
@@ -229,6 +235,10 @@ final class Cursor implements AutoCloseable {
     return place.backlog();
   }
 
+  boolean holdsMuch() {
+    return changes != null && changes.holdsMuch();
+  }
+
   boolean isAtEnd() {
     return place.isAtEnd();
   }
@@ -253,7 +263,7 @@ final class Cursor implements AutoCloseable {
     fields.refresh();
     for (TopicPartition at : records.partitions()) {
       for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records.records(at)) {
-        taken += (isMirror ? takeChange(record, now) : take(record, now)) ? 1 : 0;
+        taken += (changes != null ? takeChange(changes, record, now) : take(record, now)) ? 1 : 0;
       }
     }
     place.passRest(records, now);
@@ -300,61 +310,68 @@ final class Cursor implements AutoCloseable {
     return isNew;
   }
 
-  /** No round may end between a change's two rows, since its offset covers both. */
-  private boolean takeChange(ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
+  /** Returns false, since its rows are counted once they are given to the feeds. */
+  private boolean takeChange(ChangeGate gate, ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
     place.reach(record, now);
     // Debezium's tombstones only serve compaction.
-    if (record.value() == null) {
-      place.pass(record);
-      return false;
+    if (record.value() != null) {
+      FeedKey usual = context.destination().feedKey();
+      ChangeDecoder.Decoded change =
+          context
+              .decoder()
+              .change(
+                  record.key(),
+                  usual == null ? null : usual.columns(),
+                  record.value(),
+                  now,
+                  row -> fields.check(row, LogSampler.timeOf(record)));
+      gate.hold(record, change, now);
+      if (change.isUntraced()) {
+        // Its gap opens at once, since only a snapshot that begins afterwards closes that.
+        bad.add(record, Objects.requireNonNull(change.fault()), null, now);
+      } else {
+        bad.countGood(record);
+      }
     }
-    FeedKey usual = context.destination().feedKey();
-    ChangeDecoder.Decoded change =
-        context
-            .decoder()
-            .change(
-                record.key(),
-                usual == null ? null : usual.columns(),
-                record.value(),
-                now,
-                row -> fields.check(row, LogSampler.timeOf(record)));
-    boolean isNew = false;
-    boolean holdsLargeWrite = false;
-    if (change.stamp() != null) {
-      ChangeStamp stamp = change.stamp().inTurnOf(record.partition());
-      connectorLag.note(stamp, now);
-      if (stamp.kind() == ChangeStamp.Kind.SNAPSHOT_ROW) {
-        context.watch().awaitSnapshotOf(stamp); // So no shard gets the row without the news of it.
-      }
-      if (change.keyColumns() instanceof List<String> columns) {
-        boolean isOfSnapshot = stamp.kind() == ChangeStamp.Kind.SNAPSHOT_ROW;
-        context.destination().noteFeedKey(new FeedKey(columns, stamp.sentAt(), isOfSnapshot));
-      }
+    place.pass(record);
+    if (gate.isFull() || bad.isFull()) {
+      endRound();
+    }
+    return false;
+  }
+
+  /** Takes the changes that a mirror's gate lets through. */
+  private final class ToFeeds implements ChangeGate.Outlet {
+    @Override
+    public boolean give(HeldChanges.Change change) {
+      ConsumerRecord<ByteBuffer, ByteBuffer> record = change.record();
+      boolean isNew = false;
+      boolean holdsLargeWrite = false;
       for (Row row : change.rows()) {
         if (feedOf(row.entityHash(), record) instanceof ShardFeed feed) {
-          isNew |= give(feed, row.stamp(row.stamp().inTurnOf(record.partition())), record, now);
+          isNew |= Cursor.this.give(feed, row, record, change.readAt());
           holdsLargeWrite |= feed.holdsLargeWrite();
         }
       }
-      if (stamp.isOfWholeTable()) {
+      context.destination().count(isNew ? 1 : 0);
+      if (change.stamp().isOfWholeTable()) {
         feeds.stream()
             .filter(feed -> feed.lacks(record.partition(), record.offset()))
-            .forEach(feed -> feed.add(stamp.asRow()));
+            .forEach(feed -> feed.add(change.stamp().asRow()));
+      }
+      if (change.fault() instanceof ChangeDecoder.Fault fault) {
+        bad.add(record, fault, change.stamp(), change.readAt());
+      }
+      return holdsLargeWrite || bad.isFull();
+    }
+
+    @Override
+    public void write(long[] marks) {
+      endWrites(marks);
+      if (bad.isFull()) {
+        bad.awaitStored();
       }
     }
-    if (change.fault() == null) {
-      bad.countGood(record);
-    } else {
-      bad.add(record, change.fault(), change.stamp(), now);
-    }
-    place.pass(record);
-    if (bad.isFull()) {
-      endRound();
-      bad.awaitStored();
-    } else if (holdsLargeWrite) {
-      endRound();
-    }
-    return isNew;
   }
 
   /** Returns false if an erasure has taken the row. */
@@ -376,7 +393,7 @@ final class Cursor implements AutoCloseable {
     if (!context.destination().siftKeys(row, record, feed)) {
       return false;
     }
-    if (isMirror) {
+    if (changes != null) {
       // It serves only to tell whether an erasure has overtaken the row.
       row.provenance(
           Provenances.of(record, topic.identity(), Math.max(0, writtenFrom), readAt)
@@ -404,25 +421,26 @@ final class Cursor implements AutoCloseable {
 
   /** Turns what was taken into one write for each shard. */
   void endRound() {
-    fields.settle();
-    bad.file();
     boolean sameTopic = context.watch().isSameTopic();
     for (int partition : place.partitions()) {
       watermarks[partition] =
           sameTopic && place.isSound(partition)
               ? clocks.watermark(partition, place.offsets()[partition])
               : Times.BEGINNING;
-      if (isMirror) {
-        watermarks[partition] = connectorLag.watermark(partition, watermarks[partition]);
-      }
     }
+    if (changes == null) {
+      endWrites(watermarks);
+    } else {
+      changes.endRound(watermarks);
+    }
+  }
+
+  private void endWrites(long[] marks) {
+    fields.settle();
+    bad.file();
     long nanos = System.nanoTime();
-    // After the watermarks, so that none passes a snapshot that the shards have not heard of.
-    if (isMirror && context.watch().snapshot() instanceof ChangeStamp snapshot) {
-      feeds.forEach(feed -> feed.announce(snapshot));
-    }
     for (ShardFeed feed : feeds) {
-      feed.endRound(place, watermarks, bad.stored(), nanos);
+      feed.endRound(place, stops, marks, bad.stored(), nanos);
     }
   }
 

@@ -44,8 +44,14 @@ final class PendingPromises {
   }
 
   long confirmed(int partition, long position, int slot) {
+    long[] promised = confirmed(partition, position);
+    return promised == null ? Times.BEGINNING : promised[slot];
+  }
+
+  /** The last that are true once the partition is read up to a position. */
+  long @Nullable [] confirmed(int partition, long position) {
     NavigableMap<Long, long[]> ends = byEnd.get(partition);
     Map.Entry<Long, long[]> passed = ends == null ? null : ends.floorEntry(position);
-    return passed == null ? Times.BEGINNING : passed.getValue()[slot];
+    return passed == null ? null : passed.getValue();
   }
 }

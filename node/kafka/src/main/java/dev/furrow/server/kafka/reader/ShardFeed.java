@@ -340,12 +340,18 @@ final class ShardFeed {
   /**
    * Ends a round in which every record before the cursor's place was offered.
    *
+   * @param stops by partition, the place from which the cursor has held its records back, if any
    * @param rejectsStored completes once the bad records so far are in quarantine; no offset may
    *     pass them sooner
    */
-  void endRound(Bookmarks place, long[] watermarks, Future<?> rejectsStored, long nanos) {
+  void endRound(Bookmarks place, @Nullable Position[] stops, long[] watermarks, Future<?> rejectsStored, long nanos) {
     for (Lane lane : lanes.all) {
-      follow(place, lane);
+      Position stop = stops[lane.partition];
+      if (stop == null) {
+        follow(place, lane);
+      } else if (stop.offset() > lane.next) {
+        lane.moveTo(stop);
+      }
     }
     // A mark of every partition in every write would grow with the square of the cluster.
     boolean hasRows = rows.size() > 0 || rejectMarks.hasChanges();

@@ -255,12 +255,16 @@ class ProverTest implements Prover.Surroundings {
     long previous = link;
     link = Math.max(link, (now + databaseLead) * 1_000) + 1;
     var next = new Heartbeat.Link(link, previous, history);
-    return new Heartbeat(now + databaseLead, now + DELAY, false, List.copyOf(reports), next);
+    return new Heartbeat(placeAt(now + databaseLead, now + DELAY), false, List.copyOf(reports), next);
   }
 
   private Heartbeat sentNow(Heartbeat beat) {
     long sentAt = now + connectorLead + DELAY;
-    return new Heartbeat(beat.committedAt(), sentAt, false, beat.unlogged(), beat.link());
+    return new Heartbeat(placeAt(beat.committedAt(), sentAt), false, beat.unlogged(), beat.link());
+  }
+
+  private static ChangeStamp placeAt(long committedAt, long sentAt) {
+    return ChangeStamp.unlogged(ChangeStamp.Kind.SNAPSHOT, false, sentAt, committedAt);
   }
 
   private boolean take(Heartbeat beat) {

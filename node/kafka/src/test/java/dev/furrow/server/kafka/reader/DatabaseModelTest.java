@@ -28,11 +28,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Collection;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Whenever a mirror's watermark is past a borrower's last change, its values equal the database's,
- * and are marked only while records are lost or rejected. To run other seeds, set {@code
+ * and are marked only while records are lost or rejected. At any other time, an unmarked value is
+ * one that the database had. To run other seeds, set {@code
  * FURROW_SEEDS=FIRST-LAST}.
  */
 class DatabaseModelTest {
@@ -117,6 +119,7 @@ class DatabaseModelTest {
     private final long[] changedAt = new long[BORROWERS];
     private final Set<Long> erased = new HashSet<>();
     private final Set<Long> spoilt = new HashSet<>();
+    private final Set<List<Payment>> commits = new HashSet<>(Set.of(List.of()));
     private List<Payment> export = List.of();
     private boolean hasLostRecords;
     private boolean isMended;
@@ -235,6 +238,7 @@ class DatabaseModelTest {
       database.misnameAmount(isSpoilt);
       database.change(before, after);
       database.misnameAmount(false);
+      commits.add(List.copyOf(database.rows.values()));
     }
 
     private void touch(Payment row) {
@@ -343,8 +347,35 @@ class DatabaseModelTest {
         if (watermark > changedAt[borrower]) {
           check(borrower, /* mayAwaitSnapshot= */ true);
           checkedWhileBehind++;
+        } else {
+          checkIsOfSomeCommit(borrower);
         }
       }
+    }
+
+    private void checkIsOfSomeCommit(long borrower) {
+      if (!node.has(borrower) || !node.isWhole() || hasLostRecords || erased.contains(borrower)) {
+        return;
+      }
+      Answer answer = ask(new Question(borrower, node.now(), node.now()));
+      assertThat(
+              answer.isMarked()
+                  || commits.stream()
+                      .anyMatch(rows -> truthOf(rows, borrower, node.now()).equals(answer.values())))
+          .withFailMessage("borrower %d has %s, which the database never had", borrower, answer)
+          .isTrue();
+    }
+
+    private List<Long> truthOf(Collection<Payment> all, long borrower, long eventTime) {
+      List<Payment> rows =
+          all.stream()
+              .filter(row -> Objects.equals(row.borrower(), borrower) && row.time() <= eventTime)
+              .filter(row -> !erased.contains(borrower) || row.time() > erasedAt)
+              .sorted(Comparator.comparingLong(Payment::time).thenComparingLong(Payment::id))
+              .toList();
+      return shape == Shape.SOURCE
+          ? List.of(rows.stream().mapToLong(Payment::amount).sum(), (long) rows.size())
+          : List.of(rows.isEmpty() ? 0 : rows.getLast().amount());
     }
 
     private void catchUp() {
@@ -354,7 +385,7 @@ class DatabaseModelTest {
         assertThat(rounds).as("the watermark moves on").isLessThan(1_000);
         database.work();
         node.restartReader();
-        node.read(20);
+        node.read(200); // To the end, since a reader that restarts forgets what it has held.
         node.sweep();
       }
       node.sweep();
@@ -372,16 +403,7 @@ class DatabaseModelTest {
       Question question = new Question(borrower, eventTime, node.now());
       Answer answer = ask(question);
       answers.put(question, answer);
-      List<Payment> rows =
-          database.rows.values().stream()
-              .filter(row -> Objects.equals(row.borrower(), borrower) && row.time() <= eventTime)
-              .filter(row -> !erased.contains(borrower) || row.time() > erasedAt)
-              .sorted(Comparator.comparingLong(Payment::time).thenComparingLong(Payment::id))
-              .toList();
-      List<Long> truth =
-          shape == Shape.SOURCE
-              ? List.of(rows.stream().mapToLong(Payment::amount).sum(), (long) rows.size())
-              : List.of(rows.isEmpty() ? 0 : rows.getLast().amount());
+      List<Long> truth = truthOf(database.rows.values(), borrower, eventTime);
       boolean lacksRows = hasLostRecords || spoilt.contains(borrower);
       // Such marks say nothing against the value, so it must be right all the same.
       boolean mayBeMarked =

@@ -20,6 +20,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import dev.furrow.server.kafka.changes.ProvenCommit;
+import dev.furrow.server.kafka.client.ReaderRoom;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** How a mirror tells its rows apart and orders their changes, and what it marks. */
@@ -252,7 +256,6 @@ class MirrorRowsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "a sum that the database never had")
   void aReloadThatIsReadBeforeItsTruncationIsMarked() {
     hasTwoColumns = false;
     start(Level.NEWEST, false, "");
@@ -267,6 +270,77 @@ class MirrorRowsTest {
     assertThat(servedAt(node.now()))
         .as("a sum that the database never had")
         .isIn("9000", "20", MARKED);
+  }
+
+  @Test
+  void aTransactionShowsWholeWithTheHeartbeatAfterItAndOutlivesARestart() {
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 9_000));
+    change(null, new Row(2, 1, 100));
+    ProvenCommit first = heartbeat();
+    send("d", new Row(1, 1, 9_000), null, json -> json);
+    IntStream.rangeClosed(21, 40).forEach(n -> send("c", null, new Row(n, 1, 1), json -> json));
+
+    assertThat(servedPollByPoll(first)).containsExactly("9000", "9100");
+    node.restart();
+    assertThat(servedPollByPoll(heartbeat())).containsExactly("9100", "120");
+  }
+
+  @Test
+  void aRejectIsFiledAndMarkedOnlyWithItsTransaction() {
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 9_000));
+    ProvenCommit before = heartbeat();
+    send("u", new Row(1, 1, 9_000), new Row(1, 1, "'x'"), json -> json);
+
+    assertThat(servedPollByPoll(before)).containsExactly("9000");
+    assertThat(node.discard()).isZero();
+    assertThat(servedPollByPoll(heartbeat())).endsWith(MARKED);
+    assertThat(node.discard()).isOne();
+  }
+
+  @Test
+  void aTransactionThatOutgrowsItsRoomIsMarkedUntilItIsWhole() {
+    start(Level.NEWEST, false, "");
+    snapshot(new Row(1, 1, 9_000));
+    ProvenCommit before = heartbeat();
+    IntStream.rangeClosed(2, 41).forEach(n -> send("c", null, new Row(n, 1, 1), json -> json));
+    ReaderRoom.shareAmong((int) (Runtime.getRuntime().maxMemory() / 8 / 10_000));
+    try {
+      assertThat(servedPollByPoll(before)).containsExactly("9000", MARKED);
+    } finally {
+      ReaderRoom.shareAmong(1);
+    }
+    long amid = node.now();
+    node.compact();
+    node.restart();
+    assertThat(servedPollByPoll(before)).containsExactly(MARKED);
+
+    assertThat(served()).isEqualTo(MARKED);
+    node.follow(() -> snapshot, node::now);
+    assertThat(served()).isEqualTo("9040");
+    assertThat(servedAt(amid)).isEqualTo(MARKED);
+  }
+
+  /** One that is sent in the same millisecond as the changes around it, as in a backlog. */
+  private ProvenCommit heartbeat() {
+    long at = node.now() - node.now() % Times.MILLISECOND;
+    var place =
+        new ChangeStamp(
+            ChangeStamp.Kind.CHANGE, false, ChangeStamp.OUT_OF_TURN, at, at, ++lsn, lsn, 0, 0, 0);
+    commit = ++lsn;
+    return new ProvenCommit(at, place);
+  }
+
+  /** Each value that shows, from the present one on. */
+  private List<String> servedPollByPoll(ProvenCommit heartbeat) {
+    node.hear(heartbeat);
+    Set<String> seen = new LinkedHashSet<>(List.of(servedAt(node.now())));
+    for (int polls = 0; polls < 50; polls++) {
+      node.read(1);
+      seen.add(servedAt(node.now()));
+    }
+    return List.copyOf(seen);
   }
 
   @Test

@@ -102,6 +102,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
+import dev.furrow.server.kafka.changes.ProvenCommit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,7 +138,7 @@ final class OneShardNode implements AutoCloseable {
   private final Loads loads;
   private volatile ShardStore store;
   private Supplier<@Nullable ChangeStamp> snapshots = () -> null;
-  private LongSupplier promises = this::now;
+  private Supplier<long[]> promises = () -> new long[] {now()};
   private final Timeline timeline;
   private final Quarantine quarantine;
   private final RejectReplay replay;
@@ -279,7 +280,17 @@ final class OneShardNode implements AutoCloseable {
   /** Has a mirror's reader hear its connector's notifications and heartbeats. */
   void follow(Supplier<@Nullable ChangeStamp> lastSnapshot, LongSupplier lastHeartbeat) {
     snapshots = lastSnapshot;
-    promises = lastHeartbeat;
+    promises =
+        () -> {
+          long at = lastHeartbeat.getAsLong();
+          ChangeStamp place = ChangeStamp.unlogged(ChangeStamp.Kind.SNAPSHOT, false, at + 1, at);
+          return new ProvenCommit(at, place).toPromise();
+        };
+  }
+
+  /** The reader hears of no other heartbeat until the next such call, or {@link #follow}. */
+  void hear(ProvenCommit heartbeat) {
+    promises = heartbeat::toPromise;
   }
 
   void reportPartitions() {
@@ -412,7 +423,7 @@ final class OneShardNode implements AutoCloseable {
     cursor = reader;
     for (int partition = 0; partition < topic.partitions(); partition++) {
       confirmations.add(
-          partition, new Position(topic.end(partition), 0), new long[] {promises.getAsLong()});
+          partition, new Position(topic.end(partition), 0), promises.get());
     }
     for (int i = 0; i < polls; i++) {
       reader.take(reader.poll(Duration.ZERO), now());
