@@ -67,6 +67,23 @@ public final class LocalDays {
     return zone;
   }
 
+  /** Whether the clocks of another calendar show anything else at some of these times. */
+  public boolean differsWithin(TimeRange times, LocalDays other) {
+    for (long time = times.from(); time < times.to(); ) {
+      Instant at = Instant.ofEpochSecond(Math.floorDiv(time, Times.SECOND));
+      if (!rules.getOffset(at).equals(other.rules.getOffset(at))) {
+        return true;
+      }
+      time = Math.min(nextChangeAfter(at), other.nextChangeAfter(at));
+    }
+    return false;
+  }
+
+  private long nextChangeAfter(Instant at) {
+    ZoneOffsetTransition next = rules.nextTransition(at);
+    return next == null ? Times.NEVER : instantOf(next);
+  }
+
   public static boolean areWhole(long span) {
     return span != 0 && span % Times.DAY == 0;
   }

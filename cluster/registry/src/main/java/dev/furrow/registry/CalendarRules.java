@@ -63,7 +63,7 @@ final class CalendarRules {
         if (table.days() instanceof LocalDays own && own.zone().equals(days.zone())) {
           amendsTable |=
               table.schema().timeRules().calendar() instanceof LocalDays kept && !kept.equals(days);
-
+          FeedBreaks.judgeLaw(deliberation, table, days);
           deliberation.change(new Change.PutTable(withCalendar(table, days)));
         }
       }

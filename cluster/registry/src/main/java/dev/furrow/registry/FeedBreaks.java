@@ -20,6 +20,7 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.TimeRules;
 import java.util.ArrayList;
 import java.util.List;
+import dev.furrow.core.LocalDays;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the proof that a mirror follows its database, and each break in it as a gap. */
@@ -105,6 +106,7 @@ final class FeedBreaks {
             .toList();
     boolean isKnown =
         found.kind() != FeedBreak.Kind.DEFINITION
+            && found.kind() != FeedBreak.Kind.ZONE
             && ofKind.stream().anyMatch(gap -> gap.sentAt() >= found.sentAt());
     if (isKnown || found.sentAt() < requireNonNull(table.connector()).sweptAt()) {
       return;
@@ -112,7 +114,7 @@ final class FeedBreaks {
     Gap open = ofKind.stream().filter(gap -> !gap.closed()).findAny().orElse(null);
     TimeRange range = new TimeRange(LostTimes.firstOf(table), deliberation.time);
     Gap.Acceptance acceptance = open == null ? null : open.latest().acceptance();
-    if (found.kind() == FeedBreak.Kind.OLD_KEY) {
+    if (found.kind() == FeedBreak.Kind.OLD_KEY || found.kind() == FeedBreak.Kind.ZONE) {
       acceptance =
           new Gap.Acceptance(
               deliberation.time, range, Actor.CLUSTER.name(), "its rows may be right");
@@ -154,18 +156,31 @@ final class FeedBreaks {
               .formatted(what));
       return;
     }
-    // No snapshot that has been seen can make up for it, however fast the connector's clock is.
+    recordNow(deliberation, table, FeedBreak.Kind.DEFINITION, "its stored rows were read with another " + what);
+  }
+
+  /** A change of a row whose local time now means another instant would not find that row. */
+  static void judgeLaw(Deliberation deliberation, Table table, LocalDays next) {
+    TimeRange stored =
+        new TimeRange(LostTimes.firstOf(table), LostTimes.lastDated(table, deliberation.time));
+    if (table.isMirror()
+        && deliberation.since(Level.V0_7)
+        && table.days() instanceof LocalDays own
+        && own.differsWithin(stored, next)) {
+      String detail = "its stored rows were read by earlier rules of " + next.zone();
+      recordNow(deliberation, table, FeedBreak.Kind.ZONE, detail);
+    }
+  }
+
+  /** No snapshot that has been seen can make up for it, however fast the connector's clock is. */
+  private static void recordNow(
+      Deliberation deliberation, Table table, FeedBreak.Kind kind, String detail) {
     long after = Math.max(deliberation.time, requireNonNull(table.connector()).sweptAt());
     if (deliberation.catalog.findPartitions(table.id()) instanceof Partitions topic
         && topic.proof() instanceof FeedProof proof) {
       after = Math.max(after, Math.max(proof.sentAt(), proof.snapshotAt()));
     }
-    String detail = "its stored rows were read with another " + what;
-    record(
-        deliberation,
-        table,
-        new FeedBreak(FeedBreak.Kind.DEFINITION, after, detail),
-        deliberation.time - 1);
+    record(deliberation, table, new FeedBreak(kind, after, detail), deliberation.time - 1);
   }
 
   private static List<String> editsOfReading(Table before, Table table) {

@@ -29,6 +29,9 @@ public record Connector(
   /** The column of a heartbeat's row with the last time at which rows may have changed unlogged. */
   public static final String UNLOGGED_AT = "unlogged_at";
 
+  /** The column of a heartbeat's row that each heartbeat raises. */
+  public static final String BEATS = "beats";
+
   public Connector with(long mirrorSince, long resetAt, @Nullable String topicIdBefore) {
     return new Connector(
         name,

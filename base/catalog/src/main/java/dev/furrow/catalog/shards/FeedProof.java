@@ -20,6 +20,7 @@ import java.util.TreeMap;
  * @param wasWholeBefore whether no change had been missed by then, so that it should end no row
  * @param reportedAt for each unlogged change that the heartbeats report, the time from which a
  *     snapshot makes up for it
+ * @param nulls what the heartbeats have shown of the connector's converter
  */
 public record FeedProof(
     String topicId,
@@ -31,7 +32,16 @@ public record FeedProof(
     long lead,
     long snapshotAt,
     boolean wasWholeBefore,
-    Map<String, Long> reportedAt) {
+    Map<String, Long> reportedAt,
+    Nulls nulls) {
+  /** What becomes of a null whose column has a default. */
+  public enum Nulls {
+    UNSEEN,
+    KEPT,
+    /** They had been kept before. */
+    REPLACED
+  }
+
   public FeedProof {
     offsets = List.copyOf(offsets);
     reportedAt = Collections.unmodifiableMap(new TreeMap<>(reportedAt));

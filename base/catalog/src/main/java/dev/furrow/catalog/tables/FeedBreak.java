@@ -18,7 +18,11 @@ public record FeedBreak(Kind kind, long sentAt, String detail) {
     KEY,
     /** An earlier release did not read the whole key. Scores go on, marked. */
     OLD_KEY,
-    DEFINITION;
+    DEFINITION,
+    /** The connector has begun to send defaults for nulls. */
+    NULLS,
+    /** A law has moved some past times of the table's zone. Scores go on, marked. */
+    ZONE;
 
     /** How the keys of its gaps start. */
     public String prefix() {

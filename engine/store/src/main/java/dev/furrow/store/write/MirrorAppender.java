@@ -192,7 +192,7 @@ final class MirrorAppender {
       if (stamp.repeats(last.stamp())) {
         digest = last.rows() > 1 ? last.stamp().digest() : null;
       } else if (last.rows() > 1 && stamp.continues(last.stamp())) {
-        digest = last.stamp().digest() + stamp.digest();
+        digest = last.stamp().digest() + stamp.digest() + lackedByOlder(row, here, id);
       } else if (next.rows() > 1) {
         digest =
             stamp.digest() + (find(row, here, id, _ -> true) instanceof Row had ? had.digest() : 0);
@@ -213,11 +213,27 @@ final class MirrorAppender {
       retract(id, row);
     } else if (next.rows() == 1 && digest != null) {
       long survivor = digest;
-      // No match means that the older row went, and had been stored without some field or key.
+      // There is no match if the transaction took several writes, and its older row lacked a field.
       if (find(row, here, id, values -> values.digest() == survivor) instanceof Row values) {
         write(here, id, new Written(row, values));
       }
     }
+  }
+
+  /**
+   * What a change's {@code before} adds to the digest of its row as that is stored. One that matches
+   * no version is of the row from before this write, which lacks a later field or an erased key.
+   */
+  private long lackedByOlder(int row, Rivalry here, RowId id) {
+    ChangeStamp stamp = rows.stamp(row);
+    long before = (rows.isRetraction(row) ? 0 : rows.valuesOf(row).digest()) - stamp.digest();
+    return stamp.key() != 0
+            && stamp.kind() != ChangeStamp.Kind.INSERTION
+            && !here.writtenOf(id).isEmpty()
+            && find(row, here, id, values -> values.digest() == before) == null
+            && findStored(row, id, _ -> true) instanceof Row older
+        ? before - older.digest()
+        : 0;
   }
 
   /** Its topic may have grown, so that a row which outlived a twin had been deleted before that. */
@@ -276,6 +292,10 @@ final class MirrorAppender {
         return values;
       }
     }
+    return findStored(row, id, test);
+  }
+
+  private @Nullable Row findStored(int row, RowId id, Predicate<Row> test) {
     return stored.valuesOf(
         rows.entity(row),
         rows.eventTime(row),

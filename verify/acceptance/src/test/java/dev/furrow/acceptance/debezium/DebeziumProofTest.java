@@ -17,6 +17,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import java.util.HashMap;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** With a real connector, each break in a table's proof marks it until a later snapshot. */
@@ -113,11 +114,20 @@ class DebeziumProofTest {
 
   @Order(6)
   @Test
+  void aDefaultThatAnEditedConnectorSendsForANullIsMarked() {
+    runWithout("value.converter.replace.null.with.default");
+    payments.sql("UPDATE @ SET amount = NULL WHERE id = 2");
+    eventually().untilAsserted(() -> assertThat(payments.served(1)).isEqualTo(ALL_MARKED));
+    assertThat(PIPELINE.client.get("/v1/tables/" + payments.source).toString())
+        .contains("DEFAULT for each null");
+  }
+
+  @Order(7)
+  @Test
   void aTruncationThatAnEditedConnectorDropsIsMarked() {
-    PIPELINE.stop("db");
-    settings.remove("skipped.operations");
-    PIPELINE.connect.callUntilTaken("PUT", "/connectors/db/config", settings);
-    PIPELINE.connect.callUntilTaken("PUT", "/connectors/db/resume", Map.of());
+    runWithout("skipped.operations");
+    payments.awaitWatermark(Times.wallClock());
+    snapshot("");
     payments.assertEqualsSql(Times.wallClock());
     payments.sql("TRUNCATE @");
 
@@ -135,6 +145,14 @@ class DebeziumProofTest {
     PIPELINE.resumeFromNothing("db");
 
     payments.assertEqualsSql(deletedBy);
+  }
+
+  private static void runWithout(String setting) {
+    Map<String, String> edited = new HashMap<>(settings);
+    edited.remove(setting);
+    PIPELINE.stop("db");
+    PIPELINE.connect.callUntilTaken("PUT", "/connectors/db/config", edited);
+    PIPELINE.connect.callUntilTaken("PUT", "/connectors/db/resume", Map.of());
   }
 
   private static void snapshot(String more) {

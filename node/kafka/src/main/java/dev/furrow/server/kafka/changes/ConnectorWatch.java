@@ -162,7 +162,7 @@ public final class ConnectorWatch implements AutoCloseable {
               : heard.stream()
                   .map(beat -> new ProvenCommit(Math.min(beat.committedAt(), beat.sentAt()), beat.place()))
                   .toList();
-      String objection = store.objection(log.resetAt());
+      String objection = store.objection(log.resetAt(store.sweptAt()));
       if (!areOld && objection == null) {
         proven.forEach(commit -> promise(commit, now));
       }
@@ -213,7 +213,7 @@ public final class ConnectorWatch implements AutoCloseable {
 
   private @Nullable String problem(boolean isSilent, @Nullable String objection) {
     ChangeStamp last = log.last();
-    if (last == null && !connector.hasSwept()) {
+    if (last == null && store.sweptAt() == 0) {
       return "%s shows no snapshot of %s by connector %s, so the table is stale; check that the connector follows it, and have it take one"
           .formatted(connector.notifications(), connector.table(), connector.name());
     }

@@ -60,11 +60,11 @@ final class ProofKeeper implements Prover.Surroundings, AutoCloseable {
     if (stored != null) {
       prover.resume(stored);
       beats.startAt(stored);
-    } else if (log.last() instanceof ChangeStamp last && last.sentAt() > connector.sweptAt()) {
+    } else if (log.last() instanceof ChangeStamp last && last.sentAt() > sweptAt()) {
       beats.startBefore(last.sentAt());
     } else {
-      if (connector.hasSwept()) {
-        prover.inherit(connector.sweptAt());
+      if (sweptAt() != 0) {
+        prover.inherit(sweptAt());
       }
       beats.startAtEnd();
     }
@@ -110,7 +110,10 @@ final class ProofKeeper implements Prover.Surroundings, AutoCloseable {
     } else if (beat.sentAt() - ConnectorWatch.SILENCE_NANOS / 1_000 < reportedAt) {
       return false; // Other programs' messages share the topic.
     }
-    objection = unlogged.objection(beat, prover::dateOf, log.resetAt());
+    objection =
+        prover.objection() instanceof String own
+            ? own
+            : unlogged.objection(beat, prover::dateOf, log.resetAt(sweptAt()));
     return objection == null;
   }
 
@@ -174,7 +177,17 @@ final class ProofKeeper implements Prover.Surroundings, AutoCloseable {
 
   @Override
   public long sweptAt() {
-    return connector.sweptAt();
+    return store.sweptAt();
+  }
+
+  @Override
+  public boolean isOpen(FeedBreak.Kind kind) {
+    return store.isOpen(kind);
+  }
+
+  @Override
+  public long lastStatementAt() {
+    return unlogged.lastStatementAt();
   }
 
   private void closeAudit() {

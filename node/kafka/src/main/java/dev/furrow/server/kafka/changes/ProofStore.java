@@ -15,6 +15,8 @@ import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.timeline.Timeline;
+import dev.furrow.catalog.definitions.Connector;
+import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a mirror's proof and its breaks in the registry. Any thread may call it. */
@@ -34,6 +36,16 @@ public final class ProofStore {
     return timeline.catalog().findPartitions(tableId) instanceof Partitions topic
         ? topic.proof()
         : null;
+  }
+
+  /** See {@link Connector#sweptAt}. An assignment's may be out of date. */
+  long sweptAt() {
+    return requireNonNull(timeline.catalog().table(tableId).connector()).sweptAt();
+  }
+
+  boolean isOpen(FeedBreak.Kind kind) {
+    return timeline.catalog().history(tableId).gaps().stream()
+        .anyMatch(gap -> !gap.closed() && gap.key().startsWith(kind.prefix()));
   }
 
   /** Returns false if the cluster's level has no place for it. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
+import dev.furrow.catalog.shards.FeedProof.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,12 @@ final class Prover {
 
     /** When the last reset began that all shards have swept, or 0. */
     long sweptAt();
+
+    /** When the last DDL was sent that may have taken rows away, or {@link Times#BEGINNING}. */
+    long lastStatementAt();
+
+    /** Whether a break of that kind has a gap which is not closed. */
+    boolean isOpen(Kind kind);
   }
 
   /** A clock that is put back by less changes no order that matters. */
@@ -59,6 +66,9 @@ final class Prover {
 
   /** A lead that no heartbeat shows any more shrinks by this share of the time that passes. */
   private static final int LEAD_DECAY = 100;
+
+  private static final String REPLACES_NULLS =
+      "the connector has sent a column's DEFAULT for each null; put its converter's settings back as the definition has them, and then take a snapshot";
 
   /** Heartbeats that were never sent, of which the last was made at that time. */
   private record Hole(FeedBreak found, long lastMadeAt, long lostAfter) {}
@@ -80,6 +90,7 @@ final class Prover {
   private @Nullable Hole hole;
   private int promptBeats;
   private boolean wasWholeBefore;
+  private Nulls nulls = Nulls.UNSEEN;
 
   /** Whether some of the log may have been skipped since the proof was last settled. */
   private boolean hasSkipped;
@@ -102,6 +113,7 @@ final class Prover {
     snapshotAt = stored.snapshotAt();
     wasWholeBefore = stored.wasWholeBefore();
     reportedAt.putAll(stored.reportedAt());
+    nulls = stored.nulls();
   }
 
   /** Takes an earlier release's word that the table is whole up to the next heartbeat. */
@@ -120,7 +132,8 @@ final class Prover {
         lead,
         snapshotAt,
         wasWholeBefore,
-        reportedAt);
+        reportedAt,
+        nulls);
   }
 
   long snapshotAt() {
@@ -170,6 +183,7 @@ final class Prover {
     ChangeStamp unsettled = unsettled(snapshot);
     checkLink(beat, snapshot, unsettled);
     checkClock(beat, snapshot);
+    checkNulls(beat);
     if (isSettled(snapshot)) {
       checkTruncation(beat);
     }
@@ -247,6 +261,23 @@ final class Prover {
     }
   }
 
+  /** Only a change of it counts, since an unknown release of Debezium may give no null there. */
+  private void checkNulls(Heartbeat beat) {
+    Nulls before = nulls;
+    nulls = !beat.hasDefault() ? Nulls.KEPT : before == Nulls.UNSEEN ? before : Nulls.REPLACED;
+    // Once it is mended, the break moves on past all that was sent meanwhile.
+    if (before == Nulls.KEPT
+        ? nulls == Nulls.REPLACED
+        : before != nulls && surroundings.isOpen(Kind.NULLS)) {
+      surroundings.record(new FeedBreak(Kind.NULLS, beat.sentAt(), REPLACES_NULLS), committedAt);
+    }
+  }
+
+  /** Why no heartbeat may vouch for now. A reset would close a gap whose cause goes on. */
+  @Nullable String objection() {
+    return nulls == Nulls.REPLACED && surroundings.isOpen(Kind.NULLS) ? REPLACES_NULLS : null;
+  }
+
   private void checkTruncation(Heartbeat beat) {
     for (Heartbeat.Unlogged report :
         requireNonNullElse(beat.unlogged(), List.<Heartbeat.Unlogged>of())) {
@@ -303,6 +334,7 @@ final class Prover {
             && !hasSkipped
             && snapshotAt != Times.BEGINNING
             && snapshotAt <= sweptAt
+            && surroundings.lastStatementAt() < sweptAt
             && reports.stream()
                 .allMatch(
                     one ->

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import dev.furrow.core.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class SchemaLog {
   private final Map<String, Unlogged> lastByColumn = new HashMap<>();
   private boolean isDescribed;
   private boolean cascades;
+  private long lastAt = Times.BEGINNING;
 
   SchemaLog(Connector connector, Predicate<String> isRead) {
     this.connector = connector;
@@ -55,6 +57,9 @@ final class SchemaLog {
     if (change.isOfSnapshot() && !creates) {
       return;
     }
+    if (cascades || statement.startsWith("truncate")) {
+      lastAt = change.sentAt();
+    }
     cascades =
         ((cascades && !creates) || statement.has(CASCADE))
             && !statement.excusesCascades()
@@ -67,6 +72,7 @@ final class SchemaLog {
       String what = "was the subject of `%.120s`".formatted(change.statement().strip());
       for (String column : statement.changes()) {
         if (column.isEmpty() || isRead.test(column)) {
+          lastAt = change.sentAt();
           lastByColumn.put(column, new Unlogged(column, change.sentAt(), what));
         }
       }
@@ -85,6 +91,11 @@ final class SchemaLog {
   /** Their times are the connector's. */
   List<Unlogged> changes() {
     return new ArrayList<>(lastByColumn.values());
+  }
+
+  /** When the last one was sent after which a snapshot may find rows gone, vouched for or not. */
+  long lastAt() {
+    return lastAt;
   }
 
   /** What no snapshot alone makes up for, or null. */

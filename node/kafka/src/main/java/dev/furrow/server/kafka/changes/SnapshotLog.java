@@ -67,8 +67,8 @@ public final class SnapshotLog {
   }
 
   /** When the table's last snapshot began, or a later truncation that is swept; otherwise 0. */
-  long resetAt() {
-    return Math.max(connector.sweptAt(), last instanceof ChangeStamp known ? known.sentAt() : 0);
+  long resetAt(long sweptAt) {
+    return Math.max(sweptAt, last instanceof ChangeStamp known ? known.sentAt() : 0);
   }
 
   /** How many rows the last snapshot read, if it has ended and said so; otherwise 0. */

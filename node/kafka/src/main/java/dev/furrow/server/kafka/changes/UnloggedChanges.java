@@ -49,6 +49,11 @@ final class UnloggedChanges {
     statements.add(change);
   }
 
+  /** See {@link SchemaLog#lastAt}. */
+  long lastStatementAt() {
+    return statements.lastAt();
+  }
+
   /** Whether it is about the whole table, or a column that the definition reads. */
   boolean matters(Heartbeat.Unlogged change) {
     return readSince.containsKey(adjusted(change.column()));

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.TopicPartition;
+import dev.furrow.catalog.definitions.Connector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +112,19 @@ public record Assignment(
         && partitions.containsAll(before.partitions)
         && before.equals(
             new Assignment(table, kafka, rule, before.partitions, onTrial, isRanged, level));
+  }
+
+  /** Whether its table is defined as another's, whichever snapshots have been swept since. */
+  public boolean isDefinedAs(Assignment other) {
+    return unswept(table).equals(unswept(other.table));
+  }
+
+  private static Table unswept(Table table) {
+    return table.connector() instanceof Connector connector
+        ? table.withStream(
+            Objects.requireNonNull(table.stream())
+                .with(connector.with(connector.since(), 0, connector.formerTopicId())))
+        : table;
   }
 
   /** The earliest event time that a record may have, if it was written after this watermark. */

@@ -7,7 +7,7 @@ import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.ChangeStamp.Kind;
 import java.math.BigInteger;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -86,10 +86,10 @@ record Envelope(JsonNode tree) {
   /**
    * Null for a record that has not passed through the database's log, since it shows nothing.
    *
-   * @param inRow gives the report of any database but PostgreSQL
+   * @param numbers gives a column of {@code before} or {@code after}, if that has a whole number
    */
   @Nullable Heartbeat heartbeat(
-      Connector connector, Supplier<@Nullable List<Heartbeat.Unlogged>> inRow) {
+      Connector connector, BiFunction<String, String, @Nullable Long> numbers) {
     boolean isInLogOrder =
         switch (op()) {
           case "c", "u", "d" -> true;
@@ -100,12 +100,36 @@ record Envelope(JsonNode tree) {
     if (!isInLogOrder || !text("name").equals(connector.name())) {
       return null;
     }
+    // Debezium leaves this null in a change, and its schema has the default "false".
+    boolean hasDefault = text("snapshot").equals("false");
     return text("connector").equals("postgresql")
         ? Heartbeat.ofMessage(
             placeOfHeartbeat(),
+            hasDefault,
             table -> connector.isOfTable(text("db") + "." + table),
             tree.path("message").path("prefix").asString(""))
-        : new Heartbeat(placeOfHeartbeat(), true, inRow.get(), null);
+        : new Heartbeat(placeOfHeartbeat(), true, reportInRow(numbers), linkInRow(numbers), hasDefault);
+  }
+
+  /** Null if the heartbeat's row does not say when rows last may have changed unlogged. */
+  private static @Nullable List<Heartbeat.Unlogged> reportInRow(
+      BiFunction<String, String, @Nullable Long> numbers) {
+    Long millis = numbers.apply("after", Connector.UNLOGGED_AT);
+    if (millis == null || millis > LAST_MILLI || millis < 0) {
+      return null;
+    }
+    String what = "was reported by the heartbeat's query";
+    return millis == 0
+        ? List.of()
+        : List.of(new Heartbeat.Unlogged("", millis * Times.MILLISECOND, what));
+  }
+
+  /** A row's old count names the heartbeat before. */
+  private Heartbeat.@Nullable Link linkInRow(BiFunction<String, String, @Nullable Long> numbers) {
+    return numbers.apply("after", Connector.BEATS) instanceof Long own
+            && numbers.apply("before", Connector.BEATS) instanceof Long previous
+        ? new Heartbeat.Link(own, previous, source().path("server_id").asString(""))
+        : null;
   }
 
   /** Oracle's positions are those of statements, so there only the sending orders commits. */

@@ -15,18 +15,21 @@ import tools.jackson.databind.JsonNode;
  * @param isRow whether it is the change of a table, as in any database but PostgreSQL
  * @param unlogged what it reports of a table; null if it should report on that, and does not
  * @param link null unless the heartbeats name each other
+ * @param hasDefault whether it has a default where Debezium gives a null, as any row then would
  */
 public record Heartbeat(
     ChangeStamp place,
     boolean isRow,
     @Nullable List<Unlogged> unlogged,
-    @Nullable Link link) {
+    @Nullable Link link,
+    boolean hasDefault) {
   /**
    * A heartbeat's place in its database's chain.
    *
-   * @param own the database's time in nanoseconds, or more, so that it rises
+   * @param own the database's time in nanoseconds, or more, so that it rises. A mere count makes
+   *     any hole seem older than the last snapshot.
    * @param previous that of the database's heartbeat before
-   * @param history the server's identifier and timeline
+   * @param history the server's identifier, and any timeline
    */
   public record Link(long own, long previous, String history) {
     public long previousAt() {
@@ -59,16 +62,16 @@ public record Heartbeat(
 
   /** Reads what {@code deploy/postgres-heartbeat.sql} emits. Others may send any text there. */
   static Heartbeat ofMessage(
-      ChangeStamp place, Predicate<String> table, String prefix) {
+      ChangeStamp place, boolean hasDefault, Predicate<String> table, String prefix) {
     try {
       JsonNode message = Json.MAPPER.readTree(prefix);
       return new Heartbeat(
           place,
           false,
           reportOn(table, message.path("furrow")),
-          linkIn(message.path("furrow_link")));
+          linkIn(message.path("furrow_link")), hasDefault);
     } catch (RuntimeException notOurs) {
-      return new Heartbeat(place, false, null, null);
+      return new Heartbeat(place, false, null, null, hasDefault);
     }
   }
 

@@ -4,7 +4,6 @@ import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
@@ -14,6 +13,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
 import tools.jackson.databind.JsonNode;
 
 /** Reads a connector's heartbeats, notifications or DDL, which are encoded as its changes are. */
@@ -40,11 +41,12 @@ public final class SignalDecoder implements AutoCloseable {
       boolean isOfSnapshot,
       long sentAt) {}
 
-  private static final String AFTER = "after";
+  /** A column of a heartbeat's old or new row. */
+  private record Cell(String row, String column) {}
 
   private final @Nullable SchemaRegistry registry;
   private final RecordFormat format;
-  private final RecordFormat heartbeatRows;
+  private final Map<Cell, RecordFormat> cells = new HashMap<>();
 
   public SignalDecoder(Assignment assignment, String topic, Map<String, String> properties) {
     KafkaSettings kafka = assignment.kafka();
@@ -53,19 +55,24 @@ public final class SignalDecoder implements AutoCloseable {
             ? null
             : new SchemaRegistry(kafka.schemaRegistry(), topic, properties);
     format = new RecordFormat(assignment, RowReader.Scope.ENTITY, registry);
-    // As a key it is the one column that a row needs, in any encoding and type.
-    RowReader reader =
-        new RowReader(
-            TableSchema.view(0, "heartbeat", Connector.UNLOGGED_AT, List.of()),
-            RowReader.Scope.ENTITY);
-    reader.alias(Connector.UNLOGGED_AT.toUpperCase(Locale.ROOT), Connector.UNLOGGED_AT);
-    heartbeatRows = new RecordFormat(assignment, reader, registry).ofEnvelopes(AFTER);
+    for (Cell cell :
+        List.of(
+            new Cell("after", Connector.UNLOGGED_AT),
+            new Cell("after", Connector.BEATS),
+            new Cell("before", Connector.BEATS))) {
+      // As a key it is the one column that a row needs, in any encoding and type.
+      RowReader reader =
+          new RowReader(
+              TableSchema.view(0, "heartbeat", cell.column, List.of()), RowReader.Scope.ENTITY);
+      reader.alias(cell.column.toUpperCase(Locale.ROOT), cell.column);
+      cells.put(cell, new RecordFormat(assignment, reader, registry).ofEnvelopes(cell.row));
+    }
   }
 
   /** See {@link Envelope#heartbeat}. Throws BAD_INPUT for a record that is no change. */
   public @Nullable Heartbeat heartbeat(ByteBuffer value, Connector connector) {
     RecordOutline outline = format.outline(value);
-    return new Envelope(outline.tree()).heartbeat(connector, () -> reportInRow(outline));
+    return new Envelope(outline.tree()).heartbeat(connector, (row, column) -> numberIn(outline, row, column));
   }
 
   /** That of a record of the table's own topic, or null if its reader will reject it. */
@@ -80,18 +87,19 @@ public final class SignalDecoder implements AutoCloseable {
     }
   }
 
-  /** Null if the heartbeat's row does not say when rows last may have changed unlogged. */
-  private @Nullable List<Heartbeat.Unlogged> reportInRow(RecordOutline outline) {
-    if (!outline.tree().path(AFTER).isObject()) {
+  private @Nullable Long numberIn(RecordOutline outline, String row, String column) {
+    if (!outline.tree().path(row).isObject()) {
       return null;
     }
     try {
-      String text = heartbeatRows.read(outline.rows().apply(AFTER)).entityText();
-      long at = Math.multiplyExact(Long.parseLong(text), Times.MILLISECOND);
-      return at == 0
-          ? List.of()
-          : List.of(new Heartbeat.Unlogged("", at, "was reported by the heartbeat's query"));
-    } catch (FurrowException | NumberFormatException | ArithmeticException _) {
+      RecordFormat cell = requireNonNull(cells.get(new Cell(row, column)));
+      return Long.parseLong(cell.read(outline.rows().apply(row)).entityText());
+    } catch (FurrowException e) {
+      if (e.code() != ErrorCode.BAD_INPUT) {
+        throw e;
+      }
+      return null;
+    } catch (NumberFormatException _) {
       return null;
     }
   }

@@ -156,7 +156,7 @@ public final class TopicReader {
       for (Assignment next = first;
           !stopped
               && next != null
-              && next.table().equals(first.table())
+              && next.isDefinedAs(first)
               && (connector == null || connector.suits(next));
           next = Assignment.of(localNode, timeline, tableId)) {
         Assignment assignment = next;

@@ -30,6 +30,8 @@ class ProverTest implements Prover.Surroundings {
   private long rowsInTopic = 3;
   private boolean hasTruncation = true;
   private long sweptAt;
+  private long lastStatementAt = Times.BEGINNING;
+  private boolean hasDefault;
   private long firstMadeAt = Times.NEVER;
 
   @BeforeEach
@@ -209,10 +211,43 @@ class ProverTest implements Prover.Surroundings {
     assertThat(wasWholeBefore(this::make)).isFalse();
     assertThat(wasWholeBefore(() -> now += 6 * Times.SECOND)).isFalse();
     assertThat(wasWholeBefore(this::report)).isFalse();
+    assertThat(wasWholeBefore(() -> lastStatementAt = now)).isFalse();
     assertThat(
             wasWholeBefore(() -> reports.add(new Heartbeat.Unlogged("furrow.truncated", now, ""))))
         .isFalse();
     assertThat(wasWholeBefore(() -> {})).isTrue();
+  }
+
+  @Test
+  void defaultsForNullsBreakItUntilTheyEndEvenAcrossARestart() {
+    restart();
+    hasDefault = true;
+    beat(2);
+    assertThat(breaks).extracting(FeedBreak::kind).containsExactly(Kind.NULLS);
+    long start = snapshot();
+    beat(2);
+    restart();
+    assertThat(prover.objection()).contains("DEFAULT");
+
+    hasDefault = false;
+    beat(2);
+    assertThat(prover.objection()).isNull();
+    assertThat(breaks).hasSize(2);
+    assertThat(breaks.getLast().sentAt()).isGreaterThan(start);
+  }
+
+  @Test
+  void defaultsPassByTheOwnersWordOrIfNoNullWasEverSeen() {
+    hasDefault = true;
+    beat(1);
+    breaks.clear();
+    beat(2);
+    assertThat(prover.objection()).isNull();
+
+    prover = new Prover(this, _ -> true);
+    snapshot();
+    beat(2);
+    assertThat(breaks).isEmpty();
   }
 
   private boolean wasWholeBefore(Runnable first) {
@@ -255,12 +290,12 @@ class ProverTest implements Prover.Surroundings {
     long previous = link;
     link = Math.max(link, (now + databaseLead) * 1_000) + 1;
     var next = new Heartbeat.Link(link, previous, history);
-    return new Heartbeat(placeAt(now + databaseLead, now + DELAY), false, List.copyOf(reports), next);
+    return new Heartbeat(placeAt(now + databaseLead, now + DELAY), false, List.copyOf(reports), next, hasDefault);
   }
 
   private Heartbeat sentNow(Heartbeat beat) {
     long sentAt = now + connectorLead + DELAY;
-    return new Heartbeat(placeAt(beat.committedAt(), sentAt), false, beat.unlogged(), beat.link());
+    return new Heartbeat(placeAt(beat.committedAt(), sentAt), false, beat.unlogged(), beat.link(), beat.hasDefault());
   }
 
   private static ChangeStamp placeAt(long committedAt, long sentAt) {
@@ -289,6 +324,16 @@ class ProverTest implements Prover.Surroundings {
   @Override
   public long sweptAt() {
     return sweptAt;
+  }
+
+  @Override
+  public long lastStatementAt() {
+    return lastStatementAt;
+  }
+
+  @Override
+  public boolean isOpen(Kind kind) {
+    return breaks.stream().anyMatch(found -> found.kind() == kind);
   }
 
   @Override

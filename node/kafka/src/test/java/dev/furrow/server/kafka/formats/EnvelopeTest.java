@@ -208,6 +208,22 @@ class EnvelopeTest {
 
   @ParameterizedTest
   @EnumSource
+  void aHeartbeatsOldRowNamesTheOneBefore(Encoding encoding) throws IOException {
+    Assignment assignment = assignment(encoding);
+    registry.put("/schemas/ids/1", AVRO.replace("amount", "beats"));
+    registry.put("/schemas/ids/3", PROTO.replace("amount", "beats"));
+    String beat = change("u", OLD, OLD.replace(":9000", ":9001"), "'connector':'oracle','lsn':77");
+    String named = encoding == Encoding.AVRO ? beat : beat.replace("amount", "beats");
+    try (SignalDecoder signals = new SignalDecoder(assignment, "beats", Map.of())) {
+      Connector connector = requireNonNull(assignment.table().connector());
+
+      assertThat(signals.heartbeat(encode(encoding, named), connector).link())
+          .isEqualTo(new Heartbeat.Link(9_001, 9_000, ""));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aNotificationNamesItsTable(Encoding encoding) throws IOException {
     String json =
         "{'type':'TABLE_SCAN_COMPLETED','aggregate_type':'Initial Snapshot','additional_data':{'connector_name':'db','scanned_collection':'public.payments','status':'SUCCEEDED','total_rows_scanned':'12'},'timestamp':5}";

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.LinkedHashSet;
 import dev.furrow.server.kafka.changes.ProvenCommit;
 import dev.furrow.server.kafka.client.ReaderRoom;
+import dev.furrow.core.LocalDays;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** How a mirror tells its rows apart and orders their changes, and what it marks. */
@@ -401,7 +402,6 @@ class MirrorRowsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the row that is left")
   void aRowFromBeforeAFieldWasAddedMayBeUpdatedWhileItSharesItsId() {
     hasTwoColumns = false;
     start(Level.NEWEST, false, "");
@@ -412,18 +412,32 @@ class MirrorRowsTest {
     send("u", new Row(1, 1, 9_000), new Row(1, 1, 8_000), json -> json);
     send("d", new Row(1, 1, 8_000), null, json -> json);
 
-    assertThat(served()).as("the row that is left").isIn("7", MARKED);
+    assertThat(served()).as("the row that is left").isEqualTo("7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Asia/Baku, marked", "Asia/Dubai, 100"})
+  void aLawThatMovesPastTimesMarksTheRowsUntilASnapshot(String likeZone, String served) {
+    start(Level.NEWEST, false, "time_zone: Asia/Dubai,");
+    snapshot(new Row(1, 1, 100));
+    String rules = LocalDays.of(likeZone).text();
+    node.amend(LocalDays.parse("Asia/Dubai" + rules.substring(rules.indexOf(' '))));
+
+    assertThat(served()).isEqualTo(served);
+    assertThat(values().boxed(0)).as("scores go on").isEqualTo(100L);
+    snapshot(new Row(1, 1, 100));
+    assertThat(served()).isEqualTo("100");
   }
 
   @Test
   @KnownBug(failsWith = "the sum after a filtered snapshot")
-  void aFilteredSnapshotOfMySqlDeletesNoOtherRowUnmarked() {
-    connector = "mysql";
-    start(Level.NEWEST, false, "");
+  void aFilteredSnapshotThatClosesAGapDeletesNoOtherRowUnmarked() {
+    start(Level.NEWEST, false, "time_zone: UTC,");
     Row chosen = new Row(2, 1, 100);
     snapshot(new Row(1, 1, 9_000), chosen);
     assertThat(served()).isEqualTo("9100");
 
+    define("time_zone: Europe/Berlin,", "");
     snapshot(chosen); // No record shows the filter, and the database still has both rows.
 
     assertThat(served()).as("the sum after a filtered snapshot").isIn("9100", MARKED);

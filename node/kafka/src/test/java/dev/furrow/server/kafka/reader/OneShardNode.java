@@ -103,6 +103,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import dev.furrow.server.kafka.changes.ProvenCommit;
+import dev.furrow.core.LocalDays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -291,6 +292,11 @@ final class OneShardNode implements AutoCloseable {
   /** The reader hears of no other heartbeat until the next such call, or {@link #follow}. */
   void hear(ProvenCommit heartbeat) {
     promises = heartbeat::toPromise;
+  }
+
+  void amend(LocalDays zone) {
+    submit(now(), new Command.ReportZoneRules("2999a", zone)).result(Result.class);
+    restartReader();
   }
 
   void reportPartitions() {
