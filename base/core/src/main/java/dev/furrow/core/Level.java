@@ -43,12 +43,13 @@ public enum Level {
    * ends. A derived time under {@code ago} goes by a stored view's zone. A set of an earlier event
    * time keeps its streams' lag. An export asks the shards what it lacks, and no new source is
    * named {@code decisions}. A change feed's proof, breaks and key are in the catalog, its stamps
-   * have a key, and its values are marked during a reset. A purge searches undeclared fields, the
-   * leader bounds erasures, and the shards try a patch's revert. The catalog has the fields that a
-   * pending load leaves out. A replay or discard of rejects keeps its answer. A decision's id tells
-   * its subject's type, and one at an erasure's instant stays. A part's copy judges its lag, and
-   * sends a key's refusal in place of its values. A batch table of unknown cadence is current for
-   * two days.
+   * have a key, and its values are marked during a reset. It has one reader, which gives a shard
+   * whole transactions, or a stamp that marks it. A purge searches undeclared fields, the leader
+   * bounds erasures, and the shards try a patch's revert. The catalog has the fields that a pending
+   * load leaves out. A replay or discard of rejects keeps its answer. A decision's id tells its
+   * subject's type, and one at an erasure's instant stays. A part's copy judges its lag, and sends
+   * a key's refusal in place of its values. A batch table of unknown cadence is current for two
+   * days.
    */
   V0_7(7);
 

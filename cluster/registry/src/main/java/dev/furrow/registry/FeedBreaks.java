@@ -15,12 +15,12 @@ import dev.furrow.catalog.tables.LostTimes;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Level;
+import dev.furrow.core.LocalDays;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.TimeRules;
 import java.util.ArrayList;
 import java.util.List;
-import dev.furrow.core.LocalDays;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the proof that a mirror follows its database, and each break in it as a gap. */
@@ -156,7 +156,11 @@ final class FeedBreaks {
               .formatted(what));
       return;
     }
-    recordNow(deliberation, table, FeedBreak.Kind.DEFINITION, "its stored rows were read with another " + what);
+    recordNow(
+        deliberation,
+        table,
+        FeedBreak.Kind.DEFINITION,
+        "its stored rows were read with another " + what);
   }
 
   /** A change of a row whose local time now means another instant would not find that row. */

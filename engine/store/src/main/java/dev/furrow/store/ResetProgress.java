@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far one shard has got with the last truncation or snapshot of a mirror, and when its rows were
- * not those of any one commit.
+ * How far one shard has got with the last truncation or snapshot of a mirror, and when its rows
+ * were not those of any one commit.
  *
  * @param reset null if it has had none
  * @param lanesRead those that are read past the reset's end
@@ -34,10 +34,13 @@ public record ResetProgress(
     List<Long> turns,
     Tears tears) {
   public static final ResetProgress NONE =
-      new ResetProgress(null, Set.of(), 0, Times.BEGINNING, 0, Times.BEGINNING, List.of(), Tears.NONE);
+      new ResetProgress(
+          null, Set.of(), 0, Times.BEGINNING, 0, Times.BEGINNING, List.of(), Tears.NONE);
 
   /**
-   * @param through when the last change of those writes was sent
+   * The spells in which the shard had only a part of some transaction.
+   *
+   * @param through when the last change of the present one was sent
    */
   public record Tears(List<Long> turns, long through) {
     public static final Tears NONE = new Tears(List.of(), Times.BEGINNING);
@@ -87,7 +90,14 @@ public record ResetProgress(
 
   public ResetProgress begun(ChangeStamp next, long at) {
     return new ResetProgress(
-        next, Set.of(), 0, sweptSince, steps + 1, at, isPending() ? turns : turned(turns, at), tears);
+        next,
+        Set.of(),
+        0,
+        sweptSince,
+        steps + 1,
+        at,
+        isPending() ? turns : turned(turns, at),
+        tears);
   }
 
   public ResetProgress read(int lane, int among, long at) {
@@ -98,13 +108,21 @@ public record ResetProgress(
 
   public ResetProgress swept(long at) {
     return new ResetProgress(
-        reset, Set.of(), 0, requireNonNull(reset).sentAt(), steps + 1, at, turned(turns, at), tears);
+        reset,
+        Set.of(),
+        0,
+        requireNonNull(reset).sentAt(),
+        steps + 1,
+        at,
+        turned(turns, at),
+        tears);
   }
 
   /** With {@link Times#BEGINNING}, the shard is whole again. */
   public ResetProgress tornThrough(long sentAt, long at) {
     boolean stays = tears.areOpen() == (sentAt != Times.BEGINNING);
     Tears next = new Tears(stays ? tears.turns : turned(tears.turns, at), sentAt);
-    return new ResetProgress(reset, lanesRead, laneCount, sweptSince, steps + 1, changedAt, turns, next);
+    return new ResetProgress(
+        reset, lanesRead, laneCount, sweptSince, steps + 1, changedAt, turns, next);
   }
 }

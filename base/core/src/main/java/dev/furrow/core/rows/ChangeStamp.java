@@ -163,7 +163,10 @@ public record ChangeStamp(
 
   /** Whether every shard gets it. */
   public boolean isOfWholeTable() {
-    return kind == Kind.TRUNCATION || kind == Kind.SNAPSHOT || kind == Kind.SWEPT || kind == Kind.TEAR;
+    return kind == Kind.TRUNCATION
+        || kind == Kind.SNAPSHOT
+        || kind == Kind.SWEPT
+        || kind == Kind.TEAR;
   }
 
   /** The row that carries such a one to a shard. No erasure reaches its time. */

@@ -9,6 +9,7 @@ import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.HashRange;
+import dev.furrow.core.Level;
 import dev.furrow.core.ShardMap;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,7 +22,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import dev.furrow.core.Level;
 import org.jspecify.annotations.Nullable;
 
 /**

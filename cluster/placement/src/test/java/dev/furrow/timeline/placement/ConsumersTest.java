@@ -2,6 +2,7 @@ package dev.furrow.timeline.placement;
 
 import static java.time.Duration.ofSeconds;
 import static java.util.Collections.frequency;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.catalog.Catalog;
@@ -11,16 +12,15 @@ import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.Level;
+import dev.furrow.registry.Command;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.function.Supplier;
-import dev.furrow.registry.Command;
-import static java.util.Objects.requireNonNull;
 import org.junit.jupiter.api.Test;
 
 class ConsumersTest {

@@ -454,7 +454,8 @@ public final class Reader implements StoreReader {
     StoreTable table = ((FolderStore) store).tableAt(tableId, sight);
     ResetProgress known = table.knownResets();
     return table.has(Companion.RESETS)
-        && (known == null ? store.resetProgress(tableId) : known).wasBetweenCommitsAt(sight.acceptedBy());
+        && (known == null ? store.resetProgress(tableId) : known)
+            .wasBetweenCommitsAt(sight.acceptedBy());
   }
 
   @Override

@@ -221,8 +221,9 @@ final class MirrorAppender {
   }
 
   /**
-   * What a change's {@code before} adds to the digest of its row as that is stored. One that matches
-   * no version is of the row from before this write, which lacks a later field or an erased key.
+   * What a change's {@code before} adds to the digest of its row as that is stored. One that
+   * matches no version is of the row from before this write, which lacks a later field or an erased
+   * key.
    */
   private long lackedByOlder(int row, Rivalry here, RowId id) {
     ChangeStamp stamp = rows.stamp(row);

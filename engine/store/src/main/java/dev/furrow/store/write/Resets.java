@@ -64,7 +64,8 @@ final class Resets {
     boolean isStep =
         switch (stamp.kind()) {
           case SWEPT ->
-              progress.isDueForSweep() && requireNonNull(progress.reset()).sentAt() == stamp.sentAt();
+              progress.isDueForSweep()
+                  && requireNonNull(progress.reset()).sentAt() == stamp.sentAt();
           // A table that has had no reset is not whole in the first place.
           case TEAR -> progress.reset() != null && stamp.sentAt() > progress.tears().through();
           default -> progress.isNews(stamp);

@@ -8,6 +8,7 @@ import dev.furrow.acceptance.TestCluster;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Times;
 import dev.furrow.local.LocalCluster;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import java.util.HashMap;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** With a real connector, each break in a table's proof marks it until a later snapshot. */

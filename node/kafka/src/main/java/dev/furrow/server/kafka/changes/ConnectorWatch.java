@@ -97,8 +97,17 @@ public final class ConnectorWatch implements AutoCloseable {
     return promise;
   }
 
+  /** Call it for each change that is read, before any shard gets that. */
+  public void notice(ChangeStamp change) {
+    if (change.kind() == ChangeStamp.Kind.SNAPSHOT_ROW) {
+      awaitSnapshotOf(change);
+    } else if (change.kind() == ChangeStamp.Kind.TRUNCATION) {
+      log.noteTruncation(change.sentAt());
+    }
+  }
+
   /** Returns once a snapshot's row is of the last {@link #snapshot}, an earlier one, or a gap. */
-  public void awaitSnapshotOf(ChangeStamp row) {
+  private void awaitSnapshotOf(ChangeStamp row) {
     if (log.announces(row.sentAt()) || row.sentAt() <= strayRowAt) {
       return;
     }
@@ -160,7 +169,10 @@ public final class ConnectorWatch implements AutoCloseable {
           keeper != null
               ? keeper.take(heard)
               : heard.stream()
-                  .map(beat -> new ProvenCommit(Math.min(beat.committedAt(), beat.sentAt()), beat.place()))
+                  .map(
+                      beat ->
+                          new ProvenCommit(
+                              Math.min(beat.committedAt(), beat.sentAt()), beat.place()))
                   .toList();
       String objection = store.objection(log.resetAt(store.sweptAt()));
       if (!areOld && objection == null) {

@@ -9,10 +9,10 @@ import dev.furrow.core.Times;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.server.kafka.formats.Heartbeat;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a {@link Prover} what the topics have, and stores how far it has come. */
@@ -113,7 +113,7 @@ final class ProofKeeper implements Prover.Surroundings, AutoCloseable {
     objection =
         prover.objection() instanceof String own
             ? own
-            : unlogged.objection(beat, prover::dateOf, log.resetAt(sweptAt()));
+            : unlogged.objection(beat, prover::dateOf, log.resetAt(sweptAt()), log.truncatedAt());
     return objection == null;
   }
 

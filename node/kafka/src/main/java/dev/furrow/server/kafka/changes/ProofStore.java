@@ -1,6 +1,9 @@
 package dev.furrow.server.kafka.changes;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.shards.FeedProof;
 import dev.furrow.catalog.shards.Partitions;
 import dev.furrow.catalog.tables.FeedBreak;
@@ -15,8 +18,6 @@ import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.Result;
 import dev.furrow.timeline.Timeline;
-import dev.furrow.catalog.definitions.Connector;
-import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a mirror's proof and its breaks in the registry. Any thread may call it. */

@@ -3,6 +3,7 @@ package dev.furrow.server.kafka.changes;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.furrow.catalog.shards.FeedProof;
+import dev.furrow.catalog.shards.FeedProof.Nulls;
 import dev.furrow.catalog.tables.FeedBreak;
 import dev.furrow.catalog.tables.FeedBreak.Kind;
 import dev.furrow.core.Times;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
-import dev.furrow.catalog.shards.FeedProof.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -324,7 +324,10 @@ final class Prover {
     if (!isClear && (beat.sentAt() - beat.committedAt() > PROMPT || ++promptBeats < PROMPT_BEATS)) {
       return; // A quicker heartbeat may yet show that they came first.
     }
-    long firstMadeAt = snapshot.equals(inherited) ? Times.NEVER : requireRows(snapshot);
+    SnapshotAudit.Census census =
+        snapshot.equals(inherited)
+            ? new SnapshotAudit.Census(0, Times.NEVER, Times.BEGINNING)
+            : requireRows(snapshot);
     if (hole != null && !isHoleBefore) {
       surroundings.record(hole.found, hole.lostAfter);
     }
@@ -335,6 +338,7 @@ final class Prover {
             && snapshotAt != Times.BEGINNING
             && snapshotAt <= sweptAt
             && surroundings.lastStatementAt() < sweptAt
+            && census.truncatedAt() <= sweptAt
             && reports.stream()
                 .allMatch(
                     one ->
@@ -343,7 +347,7 @@ final class Prover {
                             : !matters.test(one) || dateOf(one) < sweptAt);
     for (Heartbeat.Unlogged report : late) {
       // A logged change from before it that was sent after the snapshot has undone that.
-      if (report.at() < firstMadeAt) {
+      if (report.at() < census.firstMadeAt()) {
         reportedAt.merge(keyOf(report), report.at() + shift, Math::min);
       }
     }
@@ -355,8 +359,7 @@ final class Prover {
     promptBeats = 0;
   }
 
-  /** Returns {@link SnapshotAudit.Census#firstMadeAt}. */
-  private long requireRows(ChangeStamp snapshot) {
+  private SnapshotAudit.Census requireRows(ChangeStamp snapshot) {
     SnapshotAudit.Census census = surroundings.count(snapshot);
     if (census.rows() < surroundings.rowsScanned()) {
       String detail =
@@ -366,6 +369,6 @@ final class Prover {
       surroundings.record(
           new FeedBreak(Kind.SNAPSHOT, snapshot.endsAt(), detail), snapshot.sentAt());
     }
-    return census.firstMadeAt();
+    return census;
   }
 }

@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka.changes;
 
 import dev.furrow.catalog.definitions.Connector;
+import dev.furrow.core.Times;
 import dev.furrow.server.kafka.formats.Heartbeat.Unlogged;
 import dev.furrow.server.kafka.formats.SignalDecoder.SchemaChange;
 import java.util.ArrayList;
@@ -10,7 +11,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import dev.furrow.core.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,7 @@ final class SchemaLog {
     if (change.isOfSnapshot() && !creates) {
       return;
     }
-    if (cascades || statement.startsWith("truncate")) {
+    if (cascades) {
       lastAt = change.sentAt();
     }
     cascades =

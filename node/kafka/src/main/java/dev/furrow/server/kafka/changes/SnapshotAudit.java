@@ -17,14 +17,17 @@ final class SnapshotAudit implements AutoCloseable {
    * @param rows of the snapshot, in the topic
    * @param firstMadeAt when the database made the oldest change that was sent after the snapshot
    *     began, or {@link Times#NEVER}
+   * @param truncatedAt when the last truncation was sent in the minute or so before the snapshot,
+   *     or {@link Times#BEGINNING}
    */
-  record Census(long rows, long firstMadeAt) {}
+  record Census(long rows, long firstMadeAt, long truncatedAt) {}
 
   final long startedAt;
   private final FollowedTopic topic;
   private final Connector connector;
   private long rows;
   private long firstMadeAt = Times.NEVER;
+  private long truncatedAt = Times.BEGINNING;
   private boolean isPlaced;
 
   SnapshotAudit(FollowedTopic.Access access, long startedAt) {
@@ -40,19 +43,23 @@ final class SnapshotAudit implements AutoCloseable {
       isPlaced = true;
     }
     topic.readToEnd(record -> take(record, snapshot), beforePoll);
-    return new Census(rows, firstMadeAt);
+    return new Census(rows, firstMadeAt, truncatedAt);
   }
 
   private void take(ConsumerRecord<ByteBuffer, ByteBuffer> record, ChangeStamp snapshot) {
-    if (topic.decoder.stamp(record.value(), connector) instanceof ChangeStamp stamp
-        && stamp.sentAt() >= startedAt) {
-      if (stamp.kind() == ChangeStamp.Kind.SNAPSHOT_ROW) {
-        rows++;
-      } else if (stamp.isLogged()) {
-        firstMadeAt = Math.min(firstMadeAt, stamp.madeAt());
-        if (stamp.sentAt() - Times.MILLISECOND > snapshot.endsAt()) {
-          topic.leave(record.partition());
-        }
+    if (!(topic.decoder.stamp(record.value(), connector) instanceof ChangeStamp stamp)) {
+      return;
+    }
+    if (stamp.sentAt() < startedAt) {
+      if (stamp.kind() == ChangeStamp.Kind.TRUNCATION) {
+        truncatedAt = Math.max(truncatedAt, stamp.sentAt());
+      }
+    } else if (stamp.kind() == ChangeStamp.Kind.SNAPSHOT_ROW) {
+      rows++;
+    } else if (stamp.isLogged()) {
+      firstMadeAt = Math.min(firstMadeAt, stamp.madeAt());
+      if (stamp.sentAt() - Times.MILLISECOND > snapshot.endsAt()) {
+        topic.leave(record.partition());
       }
     }
   }

@@ -17,6 +17,7 @@ public final class SnapshotLog {
   private long lastNamedAt = Times.BEGINNING;
   private long lastScannedAt = Times.BEGINNING;
   private long rowsScanned;
+  private long truncatedAt;
   private volatile @Nullable ChangeStamp last;
 
   public SnapshotLog(Connector connector) {
@@ -69,6 +70,16 @@ public final class SnapshotLog {
   /** When the table's last snapshot began, or a later truncation that is swept; otherwise 0. */
   long resetAt(long sweptAt) {
     return Math.max(sweptAt, last instanceof ChangeStamp known ? known.sentAt() : 0);
+  }
+
+  /** Takes one that the table's reader has come upon. */
+  synchronized void noteTruncation(long sentAt) {
+    truncatedAt = Math.max(truncatedAt, sentAt);
+  }
+
+  /** When the last of those was sent, or 0. */
+  synchronized long truncatedAt() {
+    return truncatedAt;
   }
 
   /** How many rows the last snapshot read, if it has ended and said so; otherwise 0. */

@@ -73,9 +73,10 @@ final class UnloggedChanges {
    *
    * @param dates gives the time from which a reset makes up for each of its reports
    * @param resetAt when the last snapshot or truncation began, by the connector's clock
+   * @param truncatedAt when the last truncation that is known was sent. MySQL's DDL lacks it.
    */
   @Nullable String objection(
-      Heartbeat beat, ToLongFunction<Heartbeat.Unlogged> dates, long resetAt) {
+      Heartbeat beat, ToLongFunction<Heartbeat.Unlogged> dates, long resetAt, long truncatedAt) {
     if (beat.unlogged() == null && beat.isRow()) {
       return "the heartbeats' row has no number in `%s`, so the table is stale; set the heartbeat up as docs/guides/kafka.md says"
           .formatted(Connector.UNLOGGED_AT);
@@ -84,7 +85,10 @@ final class UnloggedChanges {
       return "the heartbeats say nothing of %s, so the table is stale; run `SELECT furrow.follow('%1$s')` from deploy/postgres-heartbeat.sql, with the connector's publication, and have the connector take a snapshot"
           .formatted(connector.table());
     }
-    if (connector.schemaChanges() != null && objectionOfStatements(resetAt) instanceof String why) {
+    // A statement's time is rounded down to the millisecond.
+    long emptiedAt = truncatedAt < beat.sentAt() ? truncatedAt - Times.MILLISECOND : resetAt;
+    if (connector.schemaChanges() != null
+        && objectionOfStatements(Math.max(resetAt, emptiedAt)) instanceof String why) {
       return why;
     }
     String vouching =

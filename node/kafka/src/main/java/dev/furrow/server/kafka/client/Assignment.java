@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka.client;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.definitions.Watermark;
@@ -17,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.TopicPartition;
-import dev.furrow.catalog.definitions.Connector;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -108,7 +108,8 @@ record Envelope(JsonNode tree) {
             hasDefault,
             table -> connector.isOfTable(text("db") + "." + table),
             tree.path("message").path("prefix").asString(""))
-        : new Heartbeat(placeOfHeartbeat(), true, reportInRow(numbers), linkInRow(numbers), hasDefault);
+        : new Heartbeat(
+            placeOfHeartbeat(), true, reportInRow(numbers), linkInRow(numbers), hasDefault);
   }
 
   /** Null if the heartbeat's row does not say when rows last may have changed unlogged. */

@@ -1,11 +1,11 @@
 package dev.furrow.server.kafka.formats;
 
 import dev.furrow.core.Json;
+import dev.furrow.core.rows.ChangeStamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import dev.furrow.core.rows.ChangeStamp;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -69,7 +69,8 @@ public record Heartbeat(
           place,
           false,
           reportOn(table, message.path("furrow")),
-          linkIn(message.path("furrow_link")), hasDefault);
+          linkIn(message.path("furrow_link")),
+          hasDefault);
     } catch (RuntimeException notOurs) {
       return new Heartbeat(place, false, null, null, hasDefault);
     }

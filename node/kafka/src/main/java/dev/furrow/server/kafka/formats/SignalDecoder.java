@@ -1,5 +1,7 @@
 package dev.furrow.server.kafka.formats;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.furrow.catalog.definitions.Connector;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.core.ErrorCode;
@@ -9,12 +11,11 @@ import dev.furrow.core.rows.RowReader;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.kafka.client.Assignment;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import static java.util.Objects.requireNonNull;
 import tools.jackson.databind.JsonNode;
 
 /** Reads a connector's heartbeats, notifications or DDL, which are encoded as its changes are. */
@@ -72,7 +73,8 @@ public final class SignalDecoder implements AutoCloseable {
   /** See {@link Envelope#heartbeat}. Throws BAD_INPUT for a record that is no change. */
   public @Nullable Heartbeat heartbeat(ByteBuffer value, Connector connector) {
     RecordOutline outline = format.outline(value);
-    return new Envelope(outline.tree()).heartbeat(connector, (row, column) -> numberIn(outline, row, column));
+    return new Envelope(outline.tree())
+        .heartbeat(connector, (row, column) -> numberIn(outline, row, column));
   }
 
   /** That of a record of the table's own topic, or null if its reader will reject it. */

@@ -76,7 +76,8 @@ final class ChangeGate {
   }
 
   /** Call it before the cursor passes the record. */
-  void hold(ConsumerRecord<ByteBuffer, ByteBuffer> record, ChangeDecoder.Decoded decoded, long now) {
+  void hold(
+      ConsumerRecord<ByteBuffer, ByteBuffer> record, ChangeDecoder.Decoded decoded, long now) {
     held.dropFrom(record.partition(), place.offsets()[record.partition()]);
     if (decoded.stamp() == null) {
       return;
@@ -84,11 +85,9 @@ final class ChangeGate {
     var change = HeldChanges.Change.of(record, decoded, now, place.position(record.partition()));
     ChangeStamp stamp = change.stamp();
     connectorLag.note(stamp, now);
-    boolean isOfSnapshot = stamp.kind() == ChangeStamp.Kind.SNAPSHOT_ROW;
-    if (isOfSnapshot) {
-      context.watch().awaitSnapshotOf(stamp); // So no shard gets the row without the news of it.
-    }
+    context.watch().notice(stamp);
     if (decoded.keyColumns() instanceof List<String> columns) {
+      boolean isOfSnapshot = stamp.kind() == ChangeStamp.Kind.SNAPSHOT_ROW;
       context.destination().noteFeedKey(new FeedKey(columns, stamp.sentAt(), isOfSnapshot));
     }
     held.add(change);
@@ -152,7 +151,8 @@ final class ChangeGate {
 
   private void write(long[] watermarks, boolean tears) {
     for (int partition = 0; partition < stops.length; partition++) {
-      stops[partition] = held.first(partition) instanceof HeldChanges.Change first ? first.before() : null;
+      stops[partition] =
+          held.first(partition) instanceof HeldChanges.Change first ? first.before() : null;
     }
     // After the watermarks are known, so that none passes a snapshot that the shards lack.
     ChangeStamp snapshot = context.watch().snapshot();

@@ -1,5 +1,6 @@
 package dev.furrow.server.kafka.reader;
 
+import dev.furrow.catalog.shards.FeedKey;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Erasure;
@@ -15,6 +16,7 @@ import dev.furrow.server.ingest.WriterHeartbeat;
 import dev.furrow.server.kafka.client.Assignment;
 import dev.furrow.server.kafka.client.Fetches;
 import dev.furrow.server.kafka.client.LogSampler;
+import dev.furrow.server.kafka.client.Position;
 import dev.furrow.server.kafka.client.Topic;
 import dev.furrow.server.kafka.formats.ChangeDecoder;
 import dev.furrow.server.kafka.formats.FieldWatch;
@@ -30,14 +32,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
-import dev.furrow.server.kafka.client.Position;
-import java.util.Objects;
-import dev.furrow.catalog.shards.FeedKey;
 import org.jspecify.annotations.Nullable;
 
 /** One place in a node's partitions, and the feeds of the shards that are at or near that place. */
@@ -311,7 +311,8 @@ final class Cursor implements AutoCloseable {
   }
 
   /** Returns false, since its rows are counted once they are given to the feeds. */
-  private boolean takeChange(ChangeGate gate, ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
+  private boolean takeChange(
+      ChangeGate gate, ConsumerRecord<ByteBuffer, ByteBuffer> record, long now) {
     place.reach(record, now);
     // Debezium's tombstones only serve compaction.
     if (record.value() != null) {

@@ -220,7 +220,9 @@ final class Session implements AutoCloseable {
   }
 
   private static boolean needsSpareRoom(Cursor cursor) {
-    return cursor.backlog() > 0 || cursor.holdsMuch() || cursor.feeds().stream().anyMatch(ShardFeed::needsSpareRoom);
+    return cursor.backlog() > 0
+        || cursor.holdsMuch()
+        || cursor.feeds().stream().anyMatch(ShardFeed::needsSpareRoom);
   }
 
   /** How long the shards keep writes waiting, but for the few that one failure would stop. */

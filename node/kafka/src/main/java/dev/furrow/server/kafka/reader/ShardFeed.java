@@ -344,7 +344,12 @@ final class ShardFeed {
    * @param rejectsStored completes once the bad records so far are in quarantine; no offset may
    *     pass them sooner
    */
-  void endRound(Bookmarks place, @Nullable Position[] stops, long[] watermarks, Future<?> rejectsStored, long nanos) {
+  void endRound(
+      Bookmarks place,
+      @Nullable Position[] stops,
+      long[] watermarks,
+      Future<?> rejectsStored,
+      long nanos) {
     for (Lane lane : lanes.all) {
       Position stop = stops[lane.partition];
       if (stop == null) {

@@ -43,8 +43,11 @@ interface TopicFacts {
   /** A mirror's last snapshot. It is at least as new as the {@link #confirmations}. */
   @Nullable ChangeStamp snapshot();
 
-  /** Returns once that is the snapshot of such a row or a later one, or a gap says that none is. */
-  void awaitSnapshotOf(ChangeStamp row);
+  /**
+   * Takes each change of a mirror as it is read. For a snapshot's row, it returns once {@link
+   * #snapshot} is that row's or a later one, or a gap says that none is.
+   */
+  void notice(ChangeStamp change);
 
   /** Whether there is nothing to do before the next probes. */
   boolean isSettled();

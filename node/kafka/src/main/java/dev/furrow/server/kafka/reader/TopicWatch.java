@@ -151,8 +151,8 @@ final class TopicWatch implements TopicFacts, AutoCloseable {
   }
 
   @Override
-  public void awaitSnapshotOf(ChangeStamp row) {
-    Objects.requireNonNull(connector).awaitSnapshotOf(row);
+  public void notice(ChangeStamp change) {
+    Objects.requireNonNull(connector).notice(change);
   }
 
   @Override

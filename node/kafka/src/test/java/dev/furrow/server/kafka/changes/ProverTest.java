@@ -31,6 +31,7 @@ class ProverTest implements Prover.Surroundings {
   private boolean hasTruncation = true;
   private long sweptAt;
   private long lastStatementAt = Times.BEGINNING;
+  private long truncatedAt = Times.BEGINNING;
   private boolean hasDefault;
   private long firstMadeAt = Times.NEVER;
 
@@ -212,6 +213,7 @@ class ProverTest implements Prover.Surroundings {
     assertThat(wasWholeBefore(() -> now += 6 * Times.SECOND)).isFalse();
     assertThat(wasWholeBefore(this::report)).isFalse();
     assertThat(wasWholeBefore(() -> lastStatementAt = now)).isFalse();
+    assertThat(wasWholeBefore(() -> truncatedAt = now)).isFalse();
     assertThat(
             wasWholeBefore(() -> reports.add(new Heartbeat.Unlogged("furrow.truncated", now, ""))))
         .isFalse();
@@ -290,12 +292,18 @@ class ProverTest implements Prover.Surroundings {
     long previous = link;
     link = Math.max(link, (now + databaseLead) * 1_000) + 1;
     var next = new Heartbeat.Link(link, previous, history);
-    return new Heartbeat(placeAt(now + databaseLead, now + DELAY), false, List.copyOf(reports), next, hasDefault);
+    return new Heartbeat(
+        placeAt(now + databaseLead, now + DELAY), false, List.copyOf(reports), next, hasDefault);
   }
 
   private Heartbeat sentNow(Heartbeat beat) {
     long sentAt = now + connectorLead + DELAY;
-    return new Heartbeat(placeAt(beat.committedAt(), sentAt), false, beat.unlogged(), beat.link(), beat.hasDefault());
+    return new Heartbeat(
+        placeAt(beat.committedAt(), sentAt),
+        false,
+        beat.unlogged(),
+        beat.link(),
+        beat.hasDefault());
   }
 
   private static ChangeStamp placeAt(long committedAt, long sentAt) {
@@ -313,7 +321,7 @@ class ProverTest implements Prover.Surroundings {
 
   @Override
   public SnapshotAudit.Census count(ChangeStamp of) {
-    return new SnapshotAudit.Census(rowsInTopic, firstMadeAt);
+    return new SnapshotAudit.Census(rowsInTopic, firstMadeAt, truncatedAt);
   }
 
   @Override

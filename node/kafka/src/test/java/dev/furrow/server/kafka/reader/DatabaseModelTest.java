@@ -12,6 +12,7 @@ import dev.furrow.server.kafka.reader.ModelDatabase.Dialect;
 import dev.furrow.server.kafka.reader.ModelDatabase.Payment;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -28,14 +29,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Collection;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Whenever a mirror's watermark is past a borrower's last change, its values equal the database's,
  * and are marked only while records are lost or rejected. At any other time, an unmarked value is
- * one that the database had. To run other seeds, set {@code
- * FURROW_SEEDS=FIRST-LAST}.
+ * one that the database had. To run other seeds, set {@code FURROW_SEEDS=FIRST-LAST}.
  */
 class DatabaseModelTest {
   private static final int BORROWERS = 4;
@@ -361,7 +360,8 @@ class DatabaseModelTest {
       assertThat(
               answer.isMarked()
                   || commits.stream()
-                      .anyMatch(rows -> truthOf(rows, borrower, node.now()).equals(answer.values())))
+                      .anyMatch(
+                          rows -> truthOf(rows, borrower, node.now()).equals(answer.values())))
           .withFailMessage("borrower %d has %s, which the database never had", borrower, answer)
           .isTrue();
     }

@@ -25,6 +25,7 @@ import dev.furrow.core.HashRange;
 import dev.furrow.core.KeyField;
 import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
+import dev.furrow.core.LocalDays;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
@@ -54,6 +55,7 @@ import dev.furrow.registry.Result;
 import dev.furrow.replication.Receipt;
 import dev.furrow.replication.Shards;
 import dev.furrow.server.kafka.changes.ProofStore;
+import dev.furrow.server.kafka.changes.ProvenCommit;
 import dev.furrow.server.kafka.client.Assignment;
 import dev.furrow.server.kafka.client.Fetches;
 import dev.furrow.server.kafka.client.LogSampler;
@@ -102,8 +104,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
-import dev.furrow.server.kafka.changes.ProvenCommit;
-import dev.furrow.core.LocalDays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -428,8 +428,7 @@ final class OneShardNode implements AutoCloseable {
     Cursor reader = cursor == null ? open() : cursor;
     cursor = reader;
     for (int partition = 0; partition < topic.partitions(); partition++) {
-      confirmations.add(
-          partition, new Position(topic.end(partition), 0), promises.get());
+      confirmations.add(partition, new Position(topic.end(partition), 0), promises.get());
     }
     for (int i = 0; i < polls; i++) {
       reader.take(reader.poll(Duration.ZERO), now());
@@ -550,7 +549,7 @@ final class OneShardNode implements AutoCloseable {
                   case "logStarts" -> logStarts;
                   case "reachedBy" -> Times.NEVER;
                   case "snapshot" -> snapshots.get();
-                  case "awaitSnapshotOf" -> null;
+                  case "notice" -> null;
                   case "cameAfterErasure", "cameBy" -> false; // So timestamps decide.
                   case "oldest" -> new Position(topic.start((int) arguments[0]), 0);
                   default -> throw new UnsupportedOperationException(method.getName());

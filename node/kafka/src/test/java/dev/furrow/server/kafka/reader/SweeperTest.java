@@ -74,7 +74,8 @@ class SweeperTest {
   private ShardStore dueForASweep() {
     ChangeStamp reset = ChangeStamp.unlogged(ChangeStamp.Kind.SWEEP, false, NOW, 0);
     ResetProgress due =
-        new ResetProgress(reset, Set.of(0), 1, Times.BEGINNING, 1, NOW, List.of(NOW), ResetProgress.Tears.NONE);
+        new ResetProgress(
+            reset, Set.of(0), 1, Times.BEGINNING, 1, NOW, List.of(NOW), ResetProgress.Tears.NONE);
     Supplier<?> scan =
         () -> {
           Background.paceDisk(SCANNED_BYTES);
