@@ -1,5 +1,7 @@
 package dev.furrow.replication.node;
 
+import java.util.function.Supplier;
+import dev.furrow.store.pacing.Burst;
 import dev.furrow.replication.protocol.Environment;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +62,7 @@ final class BlockingJobs {
           }
         };
     if (bytes >= SHARED_BYTES) {
-      start(List.of(job), bytes == Environment.BACKLOG ? replaying : threads);
+      start(List.of(job), bytes);
       return;
     }
     gathered.add(job);
@@ -72,16 +74,18 @@ final class BlockingJobs {
 
   void flush() {
     if (!gathered.isEmpty()) {
-      start(List.copyOf(gathered), threads);
+      start(List.copyOf(gathered), gatheredBytes);
       gathered.clear();
       gatheredBytes = 0;
     }
   }
 
-  private void start(List<Job> jobs, Executor executor) {
+  private void start(List<Job> jobs, long bytes) {
+    Supplier<List<Runnable>> work = () -> jobs.stream().map(Job::run).toList();
+    Executor executor = bytes == Environment.BACKLOG ? replaying : threads;
     executor.execute(
         () -> {
-          List<Runnable> outcomes = jobs.stream().map(Job::run).toList();
+          List<Runnable> outcomes = bytes < Environment.BACKLOG ? Burst.call(work) : work.get();
           turns.execute(
               () -> {
                 outcomes.forEach(Runnable::run);

@@ -54,6 +54,11 @@ public enum Background {
     return disk;
   }
 
+  /** The governor limits upkeep for just as long as the node has requests. */
+  static boolean isBesideRequests(long now) {
+    return UPKEEP.cpu.isLimited(now);
+  }
+
   /**
    * Lets scoring go first if this thread does background work, and otherwise does nothing. Call it
    * at least once a millisecond, and never with a lock that requests or streams need.
@@ -196,7 +201,7 @@ public enum Background {
         long spent = cpuNanos() - cpuAtBegin;
         // A thread that was idle has saved nothing up.
         long until = rank.cpu.charge(spent, now - Math.min(spent, now - beganAt), now);
-        if (until - now <= 0 && rank.cpu.isLimited(now)) {
+        if (until - now <= 0 && isBesideRequests(now)) {
           giveWay(spent, now);
         }
         await(rank.cpu, until);

@@ -1,5 +1,6 @@
 package dev.furrow.server.decisions;
 
+import dev.furrow.store.pacing.Burst;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
@@ -270,7 +271,7 @@ public final class ShardedLog<T extends Logged> {
     writer.schedule(
         () -> {
           flushOnTheBeat();
-          flush();
+          Burst.run(this::flush);
           if (late != null) {
             late.endBeat();
           }
@@ -293,6 +294,7 @@ public final class ShardedLog<T extends Logged> {
   private void sortOut(Intake.Bundle bundle) {
     Row row = new Row(table.fields().size());
     for (Bytes.Reader rows = new Bytes.Reader(bundle.rows()); rows.remaining() > 0; ) {
+      Burst.giveWay();
       outbox((int) rows.varint()).add(SingleRows.read(rows, row));
     }
     bundle.stored().forEach((shard, stored) -> outbox(shard).endBundle(stored));
@@ -377,6 +379,7 @@ public final class ShardedLog<T extends Logged> {
       if (rows == null) {
         return;
       }
+      Burst.giveWay();
       ShardWrite write = ShardWrite.streamed(table.id(), rows.build(), List.of());
       submit(new Batch(shard, write, false, stored), countedBytes);
       lastSize = rows.size();
