@@ -158,11 +158,14 @@ public final class StringDictionary implements Dictionary {
     for (int i = 0; i < count; i++) {
       scratch[offset + i] = hash(texts.bytes(), texts.offset(from + i), texts.length(from + i));
     }
+    int touched = 0;
+    for (int i = offset; i < offset + count; i++) {
+      touched += index[home((int) scratch[i], index)];
+    }
     for (int i = offset; i < offset + count; i++) {
       scratch[i] = likelyStart((int) scratch[i], index);
     }
     byte[] known = values;
-    int touched = 0;
     for (int i = offset; i < offset + count; i++) {
       touched += known[(int) scratch[i]] + known[(int) scratch[i] + 2 * Long.BYTES];
     }

@@ -126,15 +126,31 @@ final class Chunks {
         + (EntityHead.used(head) - 1L) * layouts[EntityHead.layout(head)].rowBytes();
   }
 
-  /** Reads, only to bring it into the processor's cache, what a head's next row will need. */
-  long touchNext(long head) {
+  /**
+   * Reads, only to bring it into the processor's cache, what the next row of some heads will need:
+   * its room, or else the link that a new chunk goes by. The heads are spoilt.
+   */
+  long touchNext(long[] heads, int count) {
     RowLayout layout = newest();
-    if (!EntityHead.hasRoom(head, layout.number())) {
-      return EntityHead.allowsSkip(head, layout.number()) ? linkOf(head) : 0;
+    int rowBytes = layout.rowBytes();
+    for (int i = 0; i < count; i++) {
+      long first = firstRowOf(heads[i]);
+      // The lowest bit says that there is a whole row to read.
+      heads[i] =
+          EntityHead.hasRoom(heads[i], layout.number())
+              ? (first + (long) EntityHead.used(heads[i]) * rowBytes) << 1 | 1
+              : (first - Long.BYTES) << 1;
     }
-    long start = firstRowOf(head) + (long) EntityHead.used(head) * layout.rowBytes();
-    return NativeMemory.word(start & -Long.BYTES)
-        + NativeMemory.word((start + layout.rowBytes() - 1) & -Long.BYTES);
+    // The fewer steps lie between two cache misses, the more of them overlap.
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += NativeMemory.word((heads[i] >>> 1) & -Long.BYTES);
+    }
+    for (int i = 0; i < count; i++) {
+      long last = (heads[i] >>> 1) + (heads[i] & 1) * (rowBytes - 1);
+      touched += NativeMemory.word(last & -Long.BYTES);
+    }
+    return touched;
   }
 
   /** The head without its newest chunk. */

@@ -176,10 +176,7 @@ public final class MemTable implements Part {
     long touched = entities.touchSlots(found, distinct);
     int known = entities.toLikely(found, distinct);
     touched += entities.toHeads(found, known);
-    for (int i = 0; i < known; i++) {
-      touched += chunks.touchNext(found[i]);
-    }
-    prefetched = touched;
+    prefetched = touched + chunks.touchNext(found, known);
   }
 
   private void add(RowRun run, int row) {
