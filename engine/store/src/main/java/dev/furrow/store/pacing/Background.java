@@ -29,6 +29,9 @@ public enum Background {
   /** The longest that a loop should wait for a core that background work has. */
   private static final long SLICE_NANOS = Duration.ofNanos(500_000).toNanos();
 
+  /** Waking costs a tenth of a slice, and the caches, so a thread sleeps only once it owes this. */
+  private static final long LEAST_WAIT_NANOS = Duration.ofMillis(8).toNanos();
+
   /** A waiting thread looks this often whether it has become due, or the limit has ended. */
   private static final long LOOK_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -201,10 +204,11 @@ public enum Background {
         long spent = cpuNanos() - cpuAtBegin;
         // A thread that was idle has saved nothing up.
         long until = rank.cpu.charge(spent, now - Math.min(spent, now - beganAt), now);
-        if (until - now <= 0 && isBesideRequests(now)) {
+        if (until - now >= LEAST_WAIT_NANOS) {
+          await(rank.cpu, until);
+        } else if (isBesideRequests(now)) {
           giveWay(spent, now);
         }
-        await(rank.cpu, until);
         begin();
       }
     }
@@ -228,7 +232,10 @@ public enum Background {
 
     void payForDisk(long bytes) {
       long now = System.nanoTime();
-      await(rank.disk, rank.disk.charge(bytes, now - Math.min(now - beganAt, LOOK_NANOS), now));
+      long until = rank.disk.charge(bytes, now - Math.min(now - beganAt, LOOK_NANOS), now);
+      if (until - now >= LEAST_WAIT_NANOS) {
+        await(rank.disk, until);
+      }
     }
 
     private void await(Allowance allowance, long until) {
