@@ -1,8 +1,7 @@
 package dev.furrow.replication.node;
 
-import java.util.function.Supplier;
-import dev.furrow.store.pacing.Burst;
 import dev.furrow.replication.protocol.Environment;
+import dev.furrow.store.pacing.Burst;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -11,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Runs the protocol's blocking work, and brings each outcome back in a turn.

@@ -1,6 +1,5 @@
 package dev.furrow.store.write;
 
-import dev.furrow.store.pacing.Burst;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Level;
@@ -19,6 +18,7 @@ import dev.furrow.store.memory.MemoryBudget;
 import dev.furrow.store.memory.RowRun;
 import dev.furrow.store.memory.SpilledBatch;
 import dev.furrow.store.memory.UnsavedRows;
+import dev.furrow.store.pacing.Burst;
 import dev.furrow.store.table.StoreTable;
 import dev.furrow.store.table.Tables;
 import java.util.ArrayList;

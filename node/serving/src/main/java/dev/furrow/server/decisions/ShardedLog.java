@@ -1,6 +1,5 @@
 package dev.furrow.server.decisions;
 
-import dev.furrow.store.pacing.Burst;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
@@ -17,6 +16,7 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.ShardBudget;
 import dev.furrow.replication.Shards;
 import dev.furrow.store.RowVersion;
+import dev.furrow.store.pacing.Burst;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
