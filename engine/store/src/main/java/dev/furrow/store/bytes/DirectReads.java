@@ -5,20 +5,26 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.furrow.store.bytes.Libc.Call;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's asynchronous reads past the page cache. They use Linux's AIO, which unlike io_uring
  * is allowed in containers by default.
+ *
+ * <p>The kernel puts to sleep whoever starts a read while the device's queue is full, and no flag
+ * prevents that. So the owner starts its reads itself only while the disk keeps up, and otherwise
+ * leaves that to a stand-in. See journal/score-waits.md.
  */
 public final class DirectReads implements AutoCloseable {
   public static final boolean ARE_SUPPORTED =
@@ -26,8 +32,11 @@ public final class DirectReads implements AutoCloseable {
           && Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"))
           && DirectReads.class.getModule().isNativeAccessEnabled();
 
-  /** Further reads wait here, since the kernel blocks a thread that overfills a device's queue. */
-  private static final int MAX_IN_FLIGHT = 64;
+  /** Further reads wait here. A set of slots is a word, with a bit for each. */
+  private static final int SLOTS = Long.SIZE;
+
+  /** A disk that takes longer over a read has a queue. If that is wrong, it costs a wake-up. */
+  static final long LATE_NANOS = Duration.ofMillis(2).toNanos();
 
   // struct iocb and struct io_event, from linux/aio_abi.h.
   private static final int REQUEST_BYTES = 64;
@@ -35,6 +44,7 @@ public final class DirectReads implements AutoCloseable {
   private static final int BUFFER = 24;
   private static final int LENGTH = 32;
   private static final int OFFSET = 40;
+  private static final int RESERVED = 48;
   private static final int FLAGS = 56;
   private static final int SIGNAL = 60;
   private static final int SIGNALS_COMPLETION = 1;
@@ -51,9 +61,6 @@ public final class DirectReads implements AutoCloseable {
   private static final int RING_EVENTS = 32;
   private static final int KNOWN_MAGIC = 0xa10a10a1;
   private static final VarHandle INTS = JAVA_INT.varHandle();
-
-  /** Or a read might go to whatever took the number of a descriptor that was just closed. */
-  private static final ReadWriteLock DESCRIPTORS = new ReentrantReadWriteLock();
 
   /** Its offset, length and address are multiples of {@link #sectorBytes}. */
   public interface Read {
@@ -72,50 +79,60 @@ public final class DirectReads implements AutoCloseable {
   private final MemorySegment ring;
   private final int ringSize;
   private final int signal;
-  private final MemorySegment requests = Libc.reserve(MAX_IN_FLIGHT * REQUEST_BYTES);
-  private final MemorySegment pointers = Libc.reserve(MAX_IN_FLIGHT * Long.BYTES);
+  private final LongSupplier nanoTime;
+  private final ExecutorService standIn;
+
+  /** One for each slot, and then one that the kernel rejects. */
+  private final MemorySegment requests = Libc.reserve((SLOTS + 1) * REQUEST_BYTES);
+
+  private final MemorySegment ownList = Libc.reserve((SLOTS + 1) * Long.BYTES);
+  private final MemorySegment standInsList = Libc.reserve((SLOTS + 1) * Long.BYTES);
   private final Deque<Read> waiting = new ArrayDeque<>();
-  private final Deque<Read> refused = new ArrayDeque<>();
-  private final @Nullable Read[] inFlight = new Read[MAX_IN_FLIGHT];
-  private final IntArrayList freeSlots = new IntArrayList();
+  private final @Nullable Read[] inFlight = new Read[SLOTS];
+
+  /** Held, or a read might go to whatever took the number of a descriptor that was just closed. */
+  private final @Nullable Mapping[] files = new Mapping[SLOTS];
+
+  private final long[] startedAt = new long[SLOTS];
+  private final AtomicLong refusedSlots = new AtomicLong();
+  private long busySlots;
   private int sectorBytes = 512;
   private long startedReads;
   private long startedBytes;
+  private long handedOver;
   private boolean isClosed;
 
-  private DirectReads(MemorySegment header, int signal) {
+  private DirectReads(
+      MemorySegment header, int signal, LongSupplier nanoTime, ExecutorService standIn) {
     ringSize = header.get(JAVA_INT, RING_SIZE);
     ring = header.reinterpret(RING_EVENTS + (long) ringSize * EVENT_BYTES);
     this.signal = signal;
-    for (int slot = 0; slot < MAX_IN_FLIGHT; slot++) {
-      freeSlots.add(slot);
-      pointers.setAtIndex(JAVA_LONG, slot, requests.address() + (long) slot * REQUEST_BYTES);
-    }
+    this.nanoTime = nanoTime;
+    this.standIn = standIn;
+    requests.set(JAVA_LONG, SLOTS * REQUEST_BYTES + RESERVED, 1);
   }
 
   /** Null if the kernel refuses, or only imitates Linux. */
   public static @Nullable DirectReads open() {
+    return open(
+        System::nanoTime,
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("read-starter").daemon().factory()));
+  }
+
+  static @Nullable DirectReads open(LongSupplier nanoTime, ExecutorService standIn) {
     MemorySegment context = Libc.reserve(Long.BYTES);
     int signal = (int) Call.EVENTFD.make(0, Libc.CLOSE_ON_EXEC);
-    if (signal >= 0 && Call.IO_SETUP.make(MAX_IN_FLIGHT, context.address()) == 0) {
+    if (signal >= 0 && Call.IO_SETUP.make(SLOTS + 1, context.address()) == 0) {
       MemorySegment ring = context.get(ADDRESS, 0).reinterpret(RING_EVENTS);
       if (ring.get(JAVA_INT, RING_MAGIC) == KNOWN_MAGIC
           && ring.get(JAVA_INT, RING_INCOMPATIBILITIES) == 0) {
-        return new DirectReads(ring, signal);
+        return new DirectReads(ring, signal, nanoTime, standIn);
       }
       Call.IO_DESTROY.make(ring.address(), 0);
     }
     Call.CLOSE.make(signal, 0);
     return null;
-  }
-
-  static void closeDescriptor(int descriptor) {
-    DESCRIPTORS.writeLock().lock();
-    try {
-      Call.CLOSE.make(descriptor, 0);
-    } finally {
-      DESCRIPTORS.writeLock().unlock();
-    }
   }
 
   /** A descriptor that has an edge for epoll whenever there is something to {@link #reap}. */
@@ -136,6 +153,11 @@ public final class DirectReads implements AutoCloseable {
     return startedBytes;
   }
 
+  /** How many of those it has left to the stand-in. */
+  long handedOver() {
+    return handedOver;
+  }
+
   public void add(Read read) {
     Residency.noteMiss();
     waiting.add(read);
@@ -143,74 +165,141 @@ public final class DirectReads implements AutoCloseable {
 
   /** Starts the reads that were added, with one system call. */
   public void submit() {
-    while (!waiting.isEmpty() && !freeSlots.isEmpty()) {
-      DESCRIPTORS.readLock().lock();
-      try {
-        start(describeWaiting());
-      } finally {
-        DESCRIPTORS.readLock().unlock();
-      }
-      while (!refused.isEmpty()) {
-        refused.remove().finish(-1);
+    while (!waiting.isEmpty() && busySlots != -1) {
+      long now = nanoTime.getAsLong();
+      boolean keepsUp = !isClosed && diskKeepsUp(now);
+      long slots = describeWaiting(now);
+      if (isClosed) {
+        fail(slots);
+      } else if (keepsUp) {
+        fail(start(slots, ownList));
+      } else {
+        handedOver += Long.bitCount(slots);
+        standIn.execute(() -> startForOwner(slots));
       }
     }
   }
 
-  private int describeWaiting() {
-    int count = 0;
-    while (!waiting.isEmpty() && !freeSlots.isEmpty()) {
+  private boolean diskKeepsUp(long now) {
+    long late = 0;
+    for (long rest = busySlots; rest != 0; rest &= rest - 1) {
+      boolean isLate = now - startedAt[Long.numberOfTrailingZeros(rest)] > LATE_NANOS;
+      late |= isLate ? Long.lowestOneBit(rest) : 0;
+    }
+    // A read that only waits to be reaped shows that the owner is late, and not the disk.
+    for (int event = oldestEvent(); late != 0 && hasEvent(event); event = after(event)) {
+      late &= ~(1L << slotOf(event));
+    }
+    return late == 0;
+  }
+
+  private int oldestEvent() {
+    return ring.get(JAVA_INT, RING_HEAD);
+  }
+
+  private boolean hasEvent(int event) {
+    return event != (int) INTS.getAcquire(ring, (long) RING_TAIL);
+  }
+
+  private int after(int event) {
+    return event + 1 == ringSize ? 0 : event + 1;
+  }
+
+  private int slotOf(int event) {
+    return (int) ring.get(JAVA_LONG, RING_EVENTS + (long) event * EVENT_BYTES);
+  }
+
+  private long describeWaiting(long now) {
+    long wereBusy = busySlots;
+    while (!waiting.isEmpty() && busySlots != -1) {
       Read read = waiting.remove();
-      int slot = freeSlots.popInt();
+      int slot = Long.numberOfTrailingZeros(~busySlots);
+      Mapping file = read.file().holdMapping();
+      busySlots |= 1L << slot;
       inFlight[slot] = read;
+      files[slot] = file;
+      startedAt[slot] = now;
       startedReads++;
       startedBytes += read.length();
-      long at = (long) count++ * REQUEST_BYTES;
+      long at = (long) slot * REQUEST_BYTES;
       requests.set(JAVA_LONG, at, slot);
-      requests.set(JAVA_INT, at + DESCRIPTOR, read.file().directDescriptor());
+      requests.set(
+          JAVA_INT, at + DESCRIPTOR, file == null ? -1 : file.directDescriptor(read.file().path()));
       requests.set(JAVA_LONG, at + BUFFER, read.address());
       requests.set(JAVA_LONG, at + LENGTH, read.length());
       requests.set(JAVA_LONG, at + OFFSET, read.offset());
       requests.set(JAVA_INT, at + FLAGS, SIGNALS_COMPLETION);
       requests.set(JAVA_INT, at + SIGNAL, signal);
     }
-    return count;
+    return busySlots & ~wereBusy;
   }
 
-  /** The kernel stops at the first read that it refuses. */
-  private void start(int count) {
-    for (long next = 0; next < count; ) {
-      long list = pointers.address() + next * Long.BYTES;
-      long started = isClosed ? -1 : Call.IO_SUBMIT.make(ring.address(), count - next, list, 0, 0);
-      if (started <= 0) {
-        refused.add(take(requests.get(JAVA_LONG, next * REQUEST_BYTES)));
+  /**
+   * Returns the slots whose reads were refused. The kernel stops at each of those. It signals the
+   * device once for a list of three or more, and else for each read, so the list has an extra end.
+   */
+  private long start(long slots, MemorySegment list) {
+    long refused = 0;
+    for (long left = slots; left != 0; ) {
+      int count = 0;
+      for (long rest = left; rest != 0; rest &= rest - 1) {
+        list.setAtIndex(JAVA_LONG, count++, addressOf(Long.numberOfTrailingZeros(rest)));
       }
-      next += Math.max(1, started);
+      list.setAtIndex(JAVA_LONG, count++, addressOf(SLOTS));
+      long started = Call.IO_SUBMIT.make(ring.address(), count, list.address(), 0, 0);
+      refused |= started > 0 ? 0 : Long.lowestOneBit(left);
+      for (long done = 0; done < Math.max(1, started); done++) {
+        left &= left - 1;
+      }
+    }
+    return refused;
+  }
+
+  private long addressOf(int request) {
+    return requests.address() + (long) request * REQUEST_BYTES;
+  }
+
+  private void startForOwner(long slots) {
+    long refused = start(slots, standInsList);
+    if (refused != 0) {
+      refusedSlots.addAndGet(refused);
+      standInsList.set(JAVA_LONG, 0, 1);
+      Call.WRITE.make(signal, standInsList.address(), Long.BYTES, 0, 0);
+    }
+  }
+
+  private void fail(long slots) {
+    for (long rest = slots; rest != 0; rest &= rest - 1) {
+      take(Long.numberOfTrailingZeros(rest)).finish(-1);
     }
   }
 
   /** Finishes the reads that are done, and starts those that follow. It does not wait. */
   public void reap() {
-    while (!isClosed) {
-      int head = ring.get(JAVA_INT, RING_HEAD);
-      if (head == (int) INTS.getAcquire(ring, (long) RING_TAIL)) {
-        break;
-      }
-      long at = RING_EVENTS + (long) head * EVENT_BYTES;
-      Read read = take(ring.get(JAVA_LONG, at));
-      long result = ring.get(JAVA_LONG, at + RESULT);
-      INTS.setRelease(ring, (long) RING_HEAD, head + 1 == ringSize ? 0 : head + 1);
+    while (!isClosed && hasEvent(oldestEvent())) {
+      int event = oldestEvent();
+      int slot = slotOf(event);
+      long result = ring.get(JAVA_LONG, RING_EVENTS + (long) event * EVENT_BYTES + RESULT);
+      INTS.setRelease(ring, (long) RING_HEAD, after(event));
       if (result == -EINVAL) {
         sectorBytes = ByteSource.PAGE_BYTES;
       }
-      read.finish(result);
+      take(slot).finish(result);
+    }
+    if (!isClosed && refusedSlots.get() != 0) {
+      fail(refusedSlots.getAndSet(0));
     }
     submit();
   }
 
-  private Read take(long slot) {
-    Read read = Objects.requireNonNull(inFlight[(int) slot]);
-    inFlight[(int) slot] = null;
-    freeSlots.add((int) slot);
+  private Read take(int slot) {
+    Read read = Objects.requireNonNull(inFlight[slot]);
+    if (files[slot] instanceof Mapping file) {
+      file.leave();
+    }
+    inFlight[slot] = null;
+    files[slot] = null;
+    busySlots &= ~(1L << slot);
     return read;
   }
 
@@ -219,13 +308,10 @@ public final class DirectReads implements AutoCloseable {
   public void close() {
     if (!isClosed) {
       isClosed = true;
+      standIn.close();
       Call.IO_DESTROY.make(ring.address(), 0);
       Call.CLOSE.make(signal, 0);
-      for (int slot = 0; slot < MAX_IN_FLIGHT; slot++) {
-        if (inFlight[slot] != null) {
-          take(slot).finish(-1);
-        }
-      }
+      fail(busySlots);
       submit();
     }
   }

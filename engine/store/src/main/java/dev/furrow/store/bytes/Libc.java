@@ -40,7 +40,8 @@ final class Libc {
     IO_DESTROY(207, 1),
     IO_SUBMIT(209, 2),
     MADVISE(28, 233),
-    MLOCK(149, 228);
+    MLOCK(149, 228),
+    WRITE(1, 64);
 
     private final long number;
 

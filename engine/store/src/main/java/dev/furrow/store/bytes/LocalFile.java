@@ -261,9 +261,11 @@ public final class LocalFile implements ByteSource {
     return contents instanceof Mapping;
   }
 
-  /** For {@link DirectReads}, or -1. */
-  int directDescriptor() {
-    return contents instanceof Mapping mapping ? mapping.directDescriptor(path) : -1;
+  /**
+   * For {@link DirectReads}, which must {@linkplain Mapping#leave leave} it. Null if it has none.
+   */
+  @Nullable Mapping holdMapping() {
+    return contents instanceof Mapping mapping && mapping.tryEnter() ? mapping : null;
   }
 
   private Contents contents() {

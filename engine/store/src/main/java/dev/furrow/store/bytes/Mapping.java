@@ -7,6 +7,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class Mapping implements Contents {
 
   private static final int CACHE_LINE = 64;
   private static final int CLOSED = Integer.MIN_VALUE;
+  private static final int UNOPENED = -2;
 
   /** How many are reading, plus {@link #CLOSED} once no more may start. */
   private final AtomicInteger readers = new AtomicInteger();
@@ -28,8 +30,7 @@ final class Mapping implements Contents {
   private final Arena arena = Arena.ofShared();
   private final MemorySegment bytes;
   private final Residency residency;
-  private boolean mayOpen = true;
-  private int descriptor = -1;
+  private volatile int descriptor = UNOPENED;
 
   Mapping(FileChannel channel) throws IOException {
     bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
@@ -124,7 +125,7 @@ final class Mapping implements Contents {
     }
   }
 
-  private boolean tryEnter() {
+  boolean tryEnter() {
     return readers.getAndUpdate(count -> count < 0 ? count : count + 1) >= 0;
   }
 
@@ -134,9 +135,10 @@ final class Mapping implements Contents {
     }
   }
 
-  private void leave() {
+  void leave() {
     if (readers.decrementAndGet() == CLOSED) {
-      arena.close();
+      // This may be an event loop, and freeing a deleted file waits for the disk.
+      var _ = CompletableFuture.runAsync(this::unmap);
     }
   }
 
@@ -144,30 +146,30 @@ final class Mapping implements Contents {
     residency.readAhead(offset, length);
   }
 
-  /** The mapping keeps the file's name and inode in memory, so this does not wait for the disk. */
-  synchronized int directDescriptor(Path path) {
-    if (mayOpen) {
-      mayOpen = false;
-      descriptor = Libc.openDirect(path);
+  /**
+   * For a reader that has entered, or -1. The mapping keeps the file's name and inode in memory, so
+   * this does not wait for the disk.
+   */
+  int directDescriptor(Path path) {
+    if (descriptor == UNOPENED) {
+      synchronized (this) {
+        descriptor = descriptor == UNOPENED ? Libc.openDirect(path) : descriptor;
+      }
     }
     return descriptor;
   }
 
-  private synchronized int takeDescriptor() {
-    int taken = descriptor;
-    mayOpen = false;
-    descriptor = -1;
-    return taken;
-  }
-
   @Override
   public void close() {
-    int taken = takeDescriptor();
-    if (taken >= 0) {
-      DirectReads.closeDescriptor(taken);
-    }
     if (readers.getAndUpdate(count -> count | CLOSED) == 0) {
-      arena.close();
+      unmap();
     }
+  }
+
+  private void unmap() {
+    if (descriptor >= 0) {
+      Libc.Call.CLOSE.make(descriptor, 0);
+    }
+    arena.close();
   }
 }
