@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 public final class Pages {
   private static final long HUGE_BYTES = 2 << 20;
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_POPULATE_WRITE = 23;
 
   private Pages() {}
 
@@ -20,6 +21,13 @@ public final class Pages {
     MemorySegment aligned = padded.asSlice(-padded.address() & (HUGE_BYTES - 1), bytes);
     Libc.Call.MADVISE.make(aligned.address(), bytes, MADV_HUGEPAGE, 0, 0);
     return aligned;
+  }
+
+  /** Takes the faults that stores to some pages of a mapping would, and changes no byte. */
+  public static void makeWritable(MemorySegment pages) {
+    if (DirectReads.ARE_SUPPORTED) {
+      Libc.Call.MADVISE.make(pages.address(), pages.byteSize(), MADV_POPULATE_WRITE, 0, 0);
+    }
   }
 
   /** Keeps a mapping in memory until it is unmapped, if the process may lock so much. */

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.furrow.store.bytes.Pages;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -62,6 +63,18 @@ final class Sheet {
       }
     }
     return new Sheet(file, arena, bytes);
+  }
+
+  /**
+   * Takes the faults that a write-back has left in the pages that are claimed next. Call it on the
+   * thread that wipes.
+   */
+  void openUp(int count) {
+    int from = Math.min(claimed.get(), BYTES);
+    if (!isSealed) {
+      Pages.makeWritable(
+          MemorySegment.ofBuffer(bytes).asSlice(from, Math.min(count, BYTES - from)));
+    }
   }
 
   /** Where so many bytes start that are the caller's alone, or {@link #FULL}. */

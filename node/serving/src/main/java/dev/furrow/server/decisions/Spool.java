@@ -49,6 +49,12 @@ final class Spool {
   /** What a pen takes at a time: some sixty decisions. */
   private static final int CLAIM_BYTES = 4 * SpoolFile.PAGE_BYTES;
 
+  /**
+   * Any sync or shortage of memory can write a sheet back. So each time that the pens have claimed
+   * so much, the keeper makes twice as much writable again. See journal/score-waits.md.
+   */
+  private static final int STRIDE_BYTES = Sheet.BYTES / 8;
+
   /** Each lasts for half a second at 13,000 scores a second. More are made if they go faster. */
   private static final int SPARES = Math.clamp(Runtime.getRuntime().maxMemory() >> 28, 2, 3);
 
@@ -173,6 +179,10 @@ final class Spool {
           sheet = next;
           at = start;
           end = start + count;
+          if (Math.ceilDiv(start, STRIDE_BYTES) < Math.ceilDiv(end, STRIDE_BYTES)) {
+            Sheet used = next;
+            keeper.execute(() -> used.openUp(2 * STRIDE_BYTES));
+          }
           return next;
         }
       }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
@@ -21,6 +22,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -143,6 +145,39 @@ class SpoolTest {
     assertThat(Files.readString(Path.of("/proc/self/smaps"), ISO_8859_1).split("\n(?=\\w+-)", -1))
         .anyMatch(mapping -> mapping.contains(folder.toString()) && mapping.contains(" lo "));
     spool.close(/* isAllSafe= */ true);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void afterAWriteBackThePagesAheadOfAPenAreWritableAgain() throws IOException {
+    assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(folder).type()));
+    // Another program's write-back may spoil a try.
+    await().until(() -> dirtyKibAfterOneEntry(Files.createTempDirectory(folder, "try")) >= 256);
+  }
+
+  private static long dirtyKibAfterOneEntry(Path own) throws Exception {
+    Spool spool = new Spool(own, TABLE, new Log());
+    spool.start();
+    try (Stream<Path> files = Files.list(own)) {
+      for (Path file : files.toList()) {
+        new SpoolFile(file).sync();
+      }
+    }
+    List<String> sheets = mappingsIn(own).map(mapping -> mapping.split("-", 2)[0]).toList();
+    write(spool.new Pen(), 0, "first");
+    spool.close(/* isAllSafe= */ false); // It waits for the keeper, and leaves the mappings.
+    return mappingsIn(own)
+        .filter(mapping -> sheets.contains(mapping.split("-", 2)[0]))
+        .flatMap(String::lines)
+        .filter(line -> line.contains("_Dirty:") && !line.startsWith("Pss"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
+  }
+
+  private static Stream<String> mappingsIn(Path own) throws IOException {
+    return Stream.of(
+            Files.readString(Path.of("/proc/self/smaps"), ISO_8859_1).split("\n(?=\\w+-)", -1))
+        .filter(mapping -> mapping.contains(own.toString()));
   }
 
   @Test
