@@ -1,125 +1,199 @@
 package dev.furrow.net;
 
-import dev.furrow.core.Repeated;
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorChooserFactory;
 import io.netty.util.concurrent.FastThreadLocal;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps as few of a group's event loops at work as its load allows. A loop that mostly sleeps finds
- * the processor's caches cold for every request, and shares no system call between two.
+ * Event loops that share their connections, so that one that stalls or is behind holds up only what
+ * it has in hand. Each connection is a {@link Strand}, and the {@link Rota} says which loop serves
+ * those that are ready. Without epoll, each stays on one loop.
  */
 public final class Crew implements EventExecutorChooserFactory {
-  private static final Duration REVIEW_PAUSE = Duration.ofMillis(100);
+  /** How a loop's last spell of work ended. */
+  public enum Load {
+    FREE,
 
-  /** One of a crew's loops. */
+    /** Its jobs wait for something that another loop would wait for too, such as the disk. */
+    BLOCKED,
+
+    /** Its jobs wait for the loop itself. */
+    BEHIND
+  }
+
+  /** One of a crew's loops. Only that loop may call its public methods. */
   public static final class Member {
     private static final FastThreadLocal<Member> OF_THREAD = new FastThreadLocal<>();
 
     private final Crew crew;
-    private final int place;
-    private final TimedIo timer;
-    private volatile boolean isPressed;
+    private final IoEventLoop loop;
+    private final Rota.Post post;
+    private final Rounds rounds;
+    private final Runnable answer;
 
-    private Member(Crew crew, int place, IoHandler handler) {
+    private Member(Crew crew, IoEventLoop loop, Rota.Post post, IoHandler handler) {
       this.crew = crew;
-      this.place = place;
-      timer = new TimedIo(handler, () -> OF_THREAD.set(this));
+      this.loop = loop;
+      this.post = post;
+      answer = post::answer;
+      rounds = new Rounds(handler, this, post, crew.sockets);
     }
 
     public static @Nullable Member ofThisThread() {
       return OF_THREAD.getIfExists();
     }
 
-    /** For work that came in here: this loop, unless it has too much or should have none. */
+    /** With the number of jobs that await their first turn. */
+    public void report(Load load, int waiting, long now) {
+      post.report(load, waiting, now);
+    }
+
+    /** For work that came in here: this loop, unless it is behind and another is free. */
     public EventLoop loopForWork() {
-      return place < crew.working && !isPressed ? crew.loopAt(place) : crew.anyLoop();
+      return isBehind() && helper() instanceof Member free ? free.loop : loop;
     }
 
-    /** Whether more loops would be put to work if these were pressed. */
-    public boolean hasReserves() {
-      return crew.working < crew.size();
-    }
-
-    /** A loop that is not at work and could help this one out, if there is any. */
+    /** A free loop for one of this loop's jobs, if there is any and it would help. */
     public @Nullable EventLoop spare() {
-      int working = crew.working;
-      int spares = crew.size() - working;
-      return place < working && spares > 0 ? crew.loopAt(working + place % spares) : null;
+      return post.load() != Load.BLOCKED && helper() instanceof Member free ? free.loop : null;
+    }
+
+    /** Whether another loop has lately had time to spare. */
+    public boolean hasReserves() {
+      return post.hasReserves(System.nanoTime());
+    }
+
+    /** Lets only that share of the crew's loops take work, and at least one. */
+    public void allowShareOfLoops(double share) {
+      crew.rota.allow(share);
+    }
+
+    boolean isBehind() {
+      return post.load() == Load.BEHIND;
+    }
+
+    @Nullable Member helper() {
+      return wake(post.callForAJob());
+    }
+
+    /** Null if none was called, or it has shut down. */
+    @SuppressWarnings("CanIgnoreReturnValueSuggester")
+    @Nullable Member wake(Rota.@Nullable Post called) {
+      if (called == null) {
+        return null;
+      }
+      Member other = crew.memberAt(called.place);
+      try {
+        other.loop.execute(other.answer);
+        return other;
+      } catch (RejectedExecutionException _) {
+        return null;
+      }
+    }
+
+    void adoptThread() {
+      OF_THREAD.set(this);
+    }
+
+    void noteAtWork() {
+      if (crew.lastAtWork != post.place) {
+        crew.lastAtWork = post.place;
+      }
+    }
+
+    IoRegistration ownRegistration() {
+      return rounds.signal();
+    }
+
+    IoEventLoop loop() {
+      return loop;
     }
 
     int place() {
-      return place;
-    }
-
-    private double takeBusyShare(double elapsed) {
-      double share = timer.takeBusyNanos() / elapsed;
-      isPressed = share > Staffing.COMFORTABLE;
-      return share;
+      return post.place;
     }
   }
 
+  private final int size;
+  private final Rota rota;
+  private final @Nullable SharedSockets sockets = Epoll.isAvailable() ? new SharedSockets() : null;
   private final List<Member> members = new ArrayList<>();
-  private final Staffing staffing;
-  private List<EventLoop> loops = List.of();
-  private long reviewedAt = System.nanoTime();
-  private volatile int working;
+  private final AtomicInteger strands = new AtomicInteger();
+
+  /** The place of the loop that last took a socket, and so is likely to be running. */
+  private volatile int lastAtWork;
 
   public Crew(int size) {
-    staffing = new Staffing(size);
-    working = size;
+    this.size = size;
+    rota = new Rota(size, System.nanoTime());
   }
 
-  /** Where a connection belongs just now. Consecutive numbers are spread evenly. */
-  public EventLoop loopOf(int number) {
-    return loops.get(Math.floorMod(number, working));
+  Strand newStrand() {
+    Strand strand = new Strand(this);
+    if (sockets == null) {
+      var _ = strand.holdFor(memberAt(Math.floorMod(strands.getAndIncrement(), size)));
+    }
+    return strand;
   }
 
-  /** Whether it is at work or not. */
-  EventLoop loopAt(int place) {
-    return loops.get(place % loops.size());
+  IoEventLoop loopAt(int place) {
+    return memberAt(place % size).loop;
   }
 
-  private EventLoop anyLoop() {
-    return loopOf(ThreadLocalRandom.current().nextInt());
+  Member memberAt(int place) {
+    return members.get(place);
+  }
+
+  /** This thread's loop, if it is one of the crew's, and otherwise one that is at work. */
+  Member nearest() {
+    return Member.ofThisThread() instanceof Member here && here.crew.equals(this)
+        ? here
+        : memberAt(lastAtWork);
+  }
+
+  @Nullable SharedSockets sockets() {
+    return sockets;
+  }
+
+  EventLoopGroup group() {
+    return requireNonNull(loopAt(0).parent());
   }
 
   int size() {
-    return staffing.size();
+    return size;
   }
 
-  IoHandlerFactory timing(IoHandlerFactory handlers) {
-    return executor -> {
-      Member member = new Member(this, members.size(), handlers.newHandler(executor));
+  IoHandlerFactory sharing(IoHandlerFactory handlers) {
+    return loop -> {
+      Member member =
+          new Member(
+              this, (IoEventLoop) loop, rota.post(members.size()), handlers.newHandler(loop));
       members.add(member);
-      return member.timer;
+      return member.rounds;
     };
   }
 
-  /** The group calls this once it has made its loops. */
-  @Override
-  public EventExecutorChooser newChooser(EventExecutor[] executors) {
-    loops = Arrays.stream(executors).map(EventLoop.class::cast).toList();
-    var _ = Repeated.on(loops.getFirst(), "staffing", REVIEW_PAUSE, this::review);
-    return this::anyLoop;
+  /** Netty starts a loop's thread only for its first task, and each must keep watch. */
+  void start() {
+    members.forEach(member -> member.loop.execute(() -> {}));
   }
 
-  private void review() {
-    long now = System.nanoTime();
-    double elapsed = now - reviewedAt;
-    reviewedAt = now;
-    DoubleSummaryStatistics busy =
-        members.stream().mapToDouble(member -> member.takeBusyShare(elapsed)).summaryStatistics();
-    working = staffing.review(busy.getSum(), busy.getMax());
+  @Override
+  public EventExecutorChooser newChooser(EventExecutor[] loops) {
+    return () -> memberAt(lastAtWork).loop;
   }
 }

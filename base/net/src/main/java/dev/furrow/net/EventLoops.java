@@ -29,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A group of Netty event loops, on epoll where the platform has it. */
 public final class EventLoops implements AutoCloseable {
@@ -38,21 +39,31 @@ public final class EventLoops implements AutoCloseable {
   private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 3_000;
 
   private final EventLoopGroup group;
+  private final @Nullable SharedSockets sockets;
   private final ExecutorService lookups =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("lookup-", 1).daemon().factory());
 
   public EventLoops(String name, int threads) {
     group = new MultiThreadIoEventLoopGroup(threads, threadsNamed(name), handlers());
+    sockets = null;
   }
 
-  /** A group whose {@code next()} is one of the loops that the crew has at work. */
+  /** A group that gives each channel a {@link Strand}, and whose {@code next()} is at work. */
   public EventLoops(String name, Crew crew) {
     group =
         new MultiThreadIoEventLoopGroup(
             crew.size(),
             new ThreadPerTaskExecutor(threadsNamed(name)),
             crew,
-            crew.timing(handlers()));
+            crew.sharing(handlers())) {
+          @Override
+          @SuppressWarnings("deprecation") // Bootstraps call it.
+          public ChannelFuture register(Channel channel) {
+            return crew.newStrand().register(channel);
+          }
+        };
+    sockets = crew.sockets();
+    crew.start();
   }
 
   private static ThreadFactory threadsNamed(String name) {
@@ -155,7 +166,13 @@ public final class EventLoops implements AutoCloseable {
 
   @Override
   public void close() {
+    if (sockets != null) {
+      sockets.closeSockets();
+    }
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    if (sockets != null) {
+      sockets.close();
+    }
     lookups.shutdown();
   }
 }

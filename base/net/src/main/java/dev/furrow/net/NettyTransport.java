@@ -125,6 +125,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return loops.group().next();
   }
 
+  /** Any of the serving loops may take another node's requests. */
+  private EventLoop loopForAccepted(Track track) {
+    return track.lane() == Lane.REQUESTS
+            && serving instanceof Crew crew
+            && !crew.group().isShuttingDown()
+        ? crew.newStrand()
+        : loopFor(track);
+  }
+
   private EventLoop selfLoop(MessageType type) {
     return requireNonNull(selfLoops.get(type.lane()));
   }
@@ -246,7 +255,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
           channel.attr(CALLER).set(new Caller(peer, writerOf(channel)));
           channel.closeFuture().addListener(_ -> hangUps.accept(peer));
         };
-    Handshake handshake = Handshake.ofListener(self, this::loopFor, onTrusted);
+    Handshake handshake = Handshake.ofListener(self, this::loopForAccepted, onTrusted);
     setUp(channel, handshake, frame -> answer(channel, frame));
   }
 

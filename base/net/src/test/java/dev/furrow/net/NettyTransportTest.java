@@ -158,8 +158,8 @@ class NettyTransportTest {
       b.on(
           where,
           (_, _) -> {
-            int place = Crew.Member.ofThisThread() instanceof Crew.Member loop ? loop.place() : -1;
-            return CompletableFuture.completedFuture(new byte[] {(byte) place});
+            int isServingLoop = Crew.Member.ofThisThread() == null ? 0 : 1;
+            return CompletableFuture.completedFuture(new byte[] {(byte) isServingLoop});
           });
       Supplier<CompletableFuture<byte[]>> ask =
           () -> a.call(callee.address(), where, Transport.EMPTY, PATIENCE);
@@ -171,9 +171,9 @@ class NettyTransportTest {
                 .thenComposeAsync(
                     _ -> ask.get().thenApply(body -> loop.inEventLoop() ? body : Transport.EMPTY),
                     loop);
-        assertThat(answer.join()).containsExactly(place);
+        assertThat(answer.join()).containsExactly(1);
       }
-      assertThat(ask.get().join()).as("from another thread").containsExactly(-1);
+      assertThat(ask.get().join()).as("from another thread").containsExactly(0);
     }
   }
 

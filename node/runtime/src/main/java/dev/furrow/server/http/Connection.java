@@ -4,7 +4,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
-import dev.furrow.net.LoopBinding;
+import dev.furrow.net.Strand;
 import dev.furrow.server.node.DiskFailure;
 import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Accounts;
@@ -34,7 +34,7 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
   private final Admission admission;
   private final Accounts accounts;
   private final Freezes freezes;
-  private final LoopBinding binding;
+  private final Strand strand;
   private final HttpServer.Observer observer;
   private final RequestOrder order = new RequestOrder();
   private @Nullable Backoff backoff;
@@ -58,7 +58,7 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
       Admission admission,
       Accounts accounts,
       Freezes freezes,
-      LoopBinding binding,
+      Strand strand,
       HttpServer.Observer observer) {
 
     this.routes = routes;
@@ -66,7 +66,7 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
     this.admission = admission;
     this.accounts = accounts;
     this.freezes = freezes;
-    this.binding = binding;
+    this.strand = strand;
     this.observer = observer;
   }
 
@@ -271,6 +271,7 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
   private void start(Exchange exchange) {
     if (exchange.route().runsOnLoop) {
       LoopQueue queue = LoopQueue.ofThisLoop();
+      strand.hold(); // The request must leave by the door through which it came.
       queue.add(exchange.pass().ticket(), () -> enter(queue, exchange));
     } else {
       run(exchange);
@@ -330,6 +331,9 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
 
   private void end(Exchange exchange, @Nullable Response answer, @Nullable Throwable failure) {
     exchange.leave();
+    if (exchange.route().runsOnLoop) {
+      strand.releaseAfterThisTask();
+    }
     Throwable problem = failure;
     Response response =
         failure == null ? Objects.requireNonNull(answer) : refusal(exchange, failure);
@@ -431,9 +435,8 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
     if (outbox.isClosed()) {
       return;
     }
-    boolean isLeaving = reading == null && binding.isDueToMove();
-    if (isLeaving && outbox.unanswered() == 0) {
-      binding.move(outbox::isEmpty, this::pace);
+    if (reading == null && outbox.unanswered() > 1 && crowdsOthersNeedlessly()) {
+      strand.moveOn(() -> guard(this::pace));
     }
     // A body has its room already, and the answer that would end the pause may be its own.
     boolean hasRoom =
@@ -447,7 +450,7 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
             && !addsToACrowd()
             && !order.hasWaiting()
             && !outbox.isBackedUp()
-            && !isLeaving;
+            && !(reading == null && strand.isMoving());
     if (keepsUp == isPaused()) {
       if (reading != null && reading.watch != null) {
         reading.watch.restart(System.nanoTime());
@@ -460,6 +463,11 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
         pause();
       }
     }
+  }
+
+  /** A caller that always has requests under way would otherwise never leave its first loop. */
+  private boolean crowdsOthersNeedlessly() {
+    return strand.isStuckOnABusyLoop() && LoopQueue.ofThisLoop().length() > outbox.unanswered();
   }
 
   /** Reading and refusing take time too, which a team could otherwise have without limit. */

@@ -5,7 +5,7 @@ import dev.furrow.net.Credentials;
 import dev.furrow.net.Crew;
 import dev.furrow.net.EventLoops;
 import dev.furrow.net.LocalNode;
-import dev.furrow.net.LoopBinding;
+import dev.furrow.net.Strand;
 import dev.furrow.server.scheduling.Accounts;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -16,7 +16,6 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /** A node's HTTP port. */
@@ -39,7 +38,6 @@ public final class HttpServer implements AutoCloseable {
   private final ConnectionLimit limit = new ConnectionLimit(mostConnections());
   private final Crew crew =
       new Crew(Integer.getInteger("furrow.loops", Runtime.getRuntime().availableProcessors()));
-  private final AtomicInteger connections = new AtomicInteger();
   private final EventLoops loops;
   private final Freezes freezes = new Freezes();
   private final Admission admission = new Admission(Runtime.getRuntime().maxMemory());
@@ -77,7 +75,7 @@ public final class HttpServer implements AutoCloseable {
                           admission,
                           accounts,
                           freezes,
-                          new LoopBinding(crew, channel, connections.getAndIncrement()),
+                          (Strand) channel.eventLoop(),
                           observer));
               limit.opened(channel);
             });

@@ -115,7 +115,7 @@ final class Door {
         : FairQueue.Turns.ADMITTED;
   }
 
-  private boolean rests(long now) {
+  boolean rests(long now) {
     return restedAt - now > SHORTEST_REST_NANOS
         && !(queue.oldestNew() instanceof FairQueue.Job oldest
             && now - oldest.since() > LONGEST_HOLD_NANOS);

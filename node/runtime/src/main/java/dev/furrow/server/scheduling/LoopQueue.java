@@ -28,6 +28,9 @@ public final class LoopQueue {
   /** In 100 ms. They take about a twentieth of the loop's time. */
   private static final int MANY_REFUSALS = 150;
 
+  /** A loop takes few sockets at a time, but one socket may bring many jobs. */
+  static final int MOST_KEPT = 16;
+
   private static final int CROWD = 8 * Overload.FEW_JOBS;
   private static final long SHARED_FOR_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -38,7 +41,6 @@ public final class LoopQueue {
   private final Door door = new Door(Governor.OF_PROCESS, System.nanoTime());
   private final FairQueue queue = door.queue;
   private final DiskWaits diskWaits = new DiskWaits(queue, System::nanoTime, this::after);
-  private final Relief relief = new Relief();
   private final Crew.@Nullable Member member = Crew.Member.ofThisThread();
   private final Map<Account, Integer> refusals = new HashMap<>();
   private final Lately counting = new Lately(Duration.ofMillis(100).toNanos());
@@ -85,25 +87,18 @@ public final class LoopQueue {
     }
   }
 
-  /** Starts the work of a request that has its first turn: here, unless this loop is behind. */
-  public <T> CompletableFuture<T> startAnywhere(
-      Ticket ticket, Supplier<CompletableFuture<T>> work) {
-    if (spareIfBehind() instanceof EventLoop spare) {
-      return CompletableFuture.completedFuture(work)
-          .thenComposeAsync(
-              Supplier::get, task -> spare.execute(() -> ofThisLoop().keepAdmitted(ticket, task)))
-          .whenComplete((_, _) -> relief.noteReturn());
-    }
-    relief.noteKept();
-    return work.get();
+  /** How many requests await their first turn. */
+  public int length() {
+    return queue.length();
   }
 
-  /** Whatever goes there must {@linkplain Relief#noteReturn return}. */
-  private @Nullable EventLoop spareIfBehind() {
-    EventLoop spare = member == null ? null : member.spare();
-    return spare != null && relief.passesOn(queue.length() + waitingParts + queue.underWay())
-        ? spare
-        : null;
+  /** Starts the work of a request that has its first turn: here, unless this loop has too many. */
+  public <T> CompletableFuture<T> startAnywhere(
+      Ticket ticket, Supplier<CompletableFuture<T>> work) {
+    return spareIfCrowded() instanceof EventLoop spare
+        ? CompletableFuture.completedFuture(work)
+            .thenComposeAsync(Supplier::get, task -> passOn(spare, ticket, task))
+        : work.get();
   }
 
   /**
@@ -111,20 +106,22 @@ public final class LoopQueue {
    * on a spare loop.
    */
   public void addAdmitted(Ticket ticket, Runnable task) {
-    if (spareIfBehind() instanceof EventLoop spare) {
-      Runnable returning =
-          () -> {
-            relief.noteReturn();
-            task.run();
-          };
-      spare.execute(() -> ofThisLoop().keepAdmitted(ticket, returning));
+    if (spareIfCrowded() instanceof EventLoop spare) {
+      passOn(spare, ticket, task);
     } else {
       keepAdmitted(ticket, task);
     }
   }
 
+  private @Nullable EventLoop spareIfCrowded() {
+    return member != null && queue.length() + waitingParts >= MOST_KEPT ? member.spare() : null;
+  }
+
+  private static void passOn(EventLoop spare, Ticket ticket, Runnable task) {
+    spare.execute(() -> ofThisLoop().keepAdmitted(ticket, task));
+  }
+
   private void keepAdmitted(Ticket ticket, Runnable task) {
-    relief.noteKept();
     waitingParts++;
     queue.addAdmitted(ticket, task, System.nanoTime());
     wake();
@@ -211,6 +208,7 @@ public final class LoopQueue {
     try {
       working = workForASlice();
     } finally {
+      reportLoad();
       if (working) {
         // Unlike a plain task, this one waits until the loop has looked at its sockets.
         loop.schedule(this::work, 0, TimeUnit.NANOSECONDS);
@@ -219,6 +217,18 @@ public final class LoopQueue {
         after(LOOK_AGAIN_NANOS, () -> looksAgain = false);
       }
     }
+  }
+
+  private void reportLoad() {
+    if (member == null) {
+      return;
+    }
+    long now = System.nanoTime();
+    Crew.Load load = Crew.Load.FREE;
+    if (!queue.isEmpty()) {
+      load = working || door.rests(now) ? Crew.Load.BEHIND : Crew.Load.BLOCKED;
+    }
+    member.report(load, queue.length() + waitingParts, now);
   }
 
   /** Returns false if it ran out of jobs that may run. */
@@ -237,7 +247,6 @@ public final class LoopQueue {
       long spent = System.nanoTime() - now;
       door.ran(job, now, now + spent);
       job.ticket().charge(spent);
-      relief.noteTurn(spent);
       now += spent;
     }
     return true;
@@ -247,6 +256,10 @@ public final class LoopQueue {
     CoreTimes before = times;
     times = CoreTimes.ofThisThread();
     reportedAt = now;
+    if (member != null) {
+      // Otherwise further loops would make up for those that the governor has rest.
+      member.allowShareOfLoops(Governor.OF_PROCESS.loopShare());
+    }
     door.report(
         new CoreTimes(times.ran() - before.ran(), times.waited() - before.waited()),
         member != null && member.hasReserves(),

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.net.Crew;
 import dev.furrow.net.EventLoops;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,55 +23,42 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
-class ReliefTest {
+class PassingOnTest {
   private static final long REQUEST_NANOS = 200_000;
 
   private final Crew crew = new Crew(2);
-  @AutoClose private final EventLoops loops = new EventLoops("relief", crew);
+  @AutoClose private final EventLoops loops = new EventLoops("passing", crew);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLoopPassesOnPartOfABurstAndNothingElse(boolean ofParts) throws Exception {
     EventLoop home = (EventLoop) loops.group().iterator().next();
-    awaitASpareBeside(home);
     for (int i = 0; i < 100; i++) {
       assertThat(stayed(home, 1, ofParts)).containsOnly(true);
     }
 
-    // On a crowded machine those can have looked like work for two loops.
-    awaitASpareBeside(home);
     assertThat(stayed(home, 60, ofParts)).contains(true, false);
   }
 
-  private void awaitASpareBeside(EventLoop home) throws InterruptedException {
-    while (!crew.loopOf(1).equals(home)) {
-      Thread.sleep(20);
-    }
-  }
-
   @Test
-  void anOverloadQueuesAtHomeWhereItCanBeShed() {
-    Relief relief = usedTo(REQUEST_NANOS);
+  void anOverloadQueuesAtHomeWhereItCanBeShed() throws Exception {
+    Iterator<EventExecutor> both = loops.group().iterator();
+    EventExecutor home = both.next();
+    Semaphore thaw = new Semaphore(0);
+    both.next().execute(thaw::acquireUninterruptibly);
+    CountDownLatch atHome = new CountDownLatch(1_000 - 8);
+    Supplier<CompletableFuture<Boolean>> work =
+        () -> {
+          atHome.countDown();
+          return CompletableFuture.completedFuture(home.inEventLoop());
+        };
 
-    assertThat(IntStream.range(0, 1_000).filter(_ -> relief.passesOn(1_000)).count())
-        .isEqualTo(Relief.MOST_PASSED_ON);
-    relief.noteReturn();
-    assertThat(relief.passesOn(1_000)).isTrue();
-  }
+    List<CompletableFuture<Boolean>> answers =
+        home.submit(() -> Stream.generate(() -> arrive(work, true)).limit(1_000).toList()).get();
+    atHome.await();
+    thaw.release();
 
-  @Test
-  void aBacklogIsJudgedByItsTimeAndNotItsLength() {
-    assertThat(usedTo(REQUEST_NANOS).passesOn(20)).isTrue();
-    assertThat(usedTo(REQUEST_NANOS / 10).passesOn(20)).isFalse();
-  }
-
-  private static Relief usedTo(long nanos) {
-    Relief relief = new Relief();
-    for (int i = 0; i < 1_000; i++) {
-      relief.noteKept();
-      relief.noteTurn(nanos);
-    }
-    return relief;
+    assertThat(answers).map(CompletableFuture::join).filteredOn(stayed -> !stayed).hasSize(8);
   }
 
   /** For each of so many requests that arrive together, whether it ran on their loop. */

@@ -1,0 +1,216 @@
+package dev.furrow.net;
+
+import dev.furrow.net.Crew.Load;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of a {@link Crew}'s loops takes the sockets that are ready, and how many. The first loop
+ * takes all that it can keep up with, since a request costs least on a busy loop. The others step
+ * in once a socket may have waited too long: they are called, or find out between two naps. It
+ * reads no clock. See journal/shared-sockets.md.
+ */
+final class Rota {
+  /** About a millisecond of work. What a loop has taken waits if that loop stalls. */
+  static final int HANDFUL = 8;
+
+  static final int MOST_TAKEN = 1_024;
+
+  /** How long a socket may wait for the first loop. One that keeps up takes all more often. */
+  static final long PATIENCE_NANOS = Duration.ofNanos(1_500_000).toNanos();
+
+  static final long SHORTEST_NAP_NANOS = Duration.ofMillis(1).toNanos();
+  static final long LONGEST_NAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A loop watches the one before it once in so many sockets, which bounds what watching costs. */
+  static final int TAKEN_PER_NAP = 16;
+
+  /** It watches each loop further back so much less closely, for when several stall at once. */
+  private static final double FADING = 0.25;
+
+  static final long LATELY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final List<Post> posts;
+  private volatile long lookedAt;
+  private volatile long emptiedAt;
+  private volatile int allowed;
+
+  Rota(int size, long now) {
+    posts = IntStream.range(0, size).mapToObj(place -> new Post(place, now)).toList();
+    lookedAt = now;
+    emptiedAt = now;
+    allowed = size;
+  }
+
+  Post post(int place) {
+    return posts.get(place);
+  }
+
+  /** Lets only that share of the loops take work, and at least one. */
+  void allow(double share) {
+    allowed = Math.max(1, (int) Math.ceil(share * posts.size()));
+  }
+
+  /** One loop's part. Only that loop calls it. */
+  final class Post {
+    final int place;
+    private final AtomicInteger unansweredCalls = new AtomicInteger();
+    private volatile Load load = Load.FREE;
+    private volatile int waiting;
+    private volatile long behindAt;
+    private volatile long taken;
+
+    /** It knows of sockets that may be ready, and can't be sure that anybody else does. */
+    private boolean owesALook;
+
+    private boolean hasNews;
+    private int appetite = HANDFUL;
+    private long tookAt;
+    private long nap = LONGEST_NAP_NANOS;
+    private long nappedAt;
+    private double seenBeforeNap;
+
+    private Post(int place, long now) {
+      this.place = place;
+      behindAt = now - LATELY_NANOS;
+      tookAt = now;
+      nappedAt = now;
+    }
+
+    /** Whether the kernel wakes this loop for each socket that becomes ready. */
+    boolean listens() {
+      return place == 0;
+    }
+
+    void hearOfASocket() {
+      owesALook = true;
+      hasNews = true;
+    }
+
+    /** A loop that is behind comes round again by itself. */
+    boolean maySleep() {
+      return !owesALook || load == Load.BEHIND;
+    }
+
+    /** How many sockets to take in this round. Unless that is none, {@link #took} follows. */
+    int toTake(long now) {
+      if (place >= allowed) {
+        owesALook = false;
+        return 0;
+      }
+      if (listens() && !owesALook) {
+        lookedAt = now;
+        emptiedAt = now;
+        return 0;
+      }
+      // If no loop is better off, requests must queue where they are in sight, and can be refused.
+      boolean takes =
+          load == Load.BEHIND
+              ? now - lookedAt > 2 * PATIENCE_NANOS || hasNoMoreThanOthers()
+              : owesALook || mayHaveWaited(now);
+      if (!takes) {
+        return 0;
+      }
+      appetite =
+          owesALook && tookAt - emptiedAt > 0
+              ? Math.min(2 * appetite, MOST_TAKEN)
+              : Math.max(appetite / 2, HANDFUL);
+      lookedAt = now;
+      return appetite;
+    }
+
+    private boolean hasNoMoreThanOthers() {
+      int loops = allowed;
+      long ofAll = 0;
+      for (int other = 0; other < loops; other++) {
+        ofAll += posts.get(other).waiting;
+      }
+      return (long) waiting * loops <= ofAll;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
+    void took(int count, long now) {
+      taken += count;
+      tookAt = now;
+      owesALook = count == appetite;
+      hasNews = owesALook;
+      if (!owesALook) {
+        emptiedAt = now;
+      }
+    }
+
+    /** The loop to wake for the sockets that this one has left in this round, if any. */
+    @Nullable Post callForSockets(long now) {
+      Post helper = hasNews && mayHaveWaited(now) ? call(1) : null;
+      hasNews = false;
+      return helper;
+    }
+
+    /** The loop to pass a job to, if any is free. */
+    @Nullable Post callForAJob() {
+      return call(HANDFUL);
+    }
+
+    /** A loop that has stalled answers no calls, so the next ones go past it. */
+    private @Nullable Post call(int mostUnanswered) {
+      for (int other = 0; other < allowed; other++) {
+        Post post = posts.get(other);
+        if (other != place
+            && post.load == Load.FREE
+            && post.unansweredCalls.get() < mostUnanswered) {
+          post.unansweredCalls.incrementAndGet();
+          return post;
+        }
+      }
+      return null;
+    }
+
+    /** Once for each time that it was called. */
+    void answer() {
+      unansweredCalls.decrementAndGet();
+      owesALook = true;
+    }
+
+    Load load() {
+      return load;
+    }
+
+    void report(Load present, int jobs, long now) {
+      load = present;
+      waiting = jobs;
+      if (present == Load.BEHIND) {
+        behindAt = now;
+      }
+    }
+
+    /** Whether another loop has had time to spare lately. */
+    boolean hasReserves(long now) {
+      for (int other = allowed - 1; other >= 0; other--) {
+        if (other != place && now - posts.get(other).behindAt >= LATELY_NANOS) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** How long this loop may sleep before it sees whether the others still look. */
+    long nextNap(long now) {
+      double seen = 0;
+      for (Post post : posts) {
+        seen = (post.place < place ? seen * FADING : seen) + post.taken;
+      }
+      double wanted = (double) (now - nappedAt) * TAKEN_PER_NAP / (seen - seenBeforeNap + 1e-9);
+      nap = Math.clamp((long) wanted, SHORTEST_NAP_NANOS, Math.min(2 * nap, LONGEST_NAP_NANOS));
+      nappedAt = now;
+      seenBeforeNap = seen;
+      return nap;
+    }
+  }
+
+  private boolean mayHaveWaited(long now) {
+    return now - emptiedAt > PATIENCE_NANOS;
+  }
+}
