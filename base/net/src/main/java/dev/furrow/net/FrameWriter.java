@@ -1,5 +1,6 @@
 package dev.furrow.net;
 
+import dev.furrow.core.Bursts;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -84,6 +85,13 @@ final class FrameWriter {
       int length = Math.min(piece.remaining(), body.length - sent);
       send(piece.put(body, sent, length));
       sent += length;
+      giveWayUnlessServing();
+    }
+  }
+
+  private static void giveWayUnlessServing() {
+    if (Crew.Member.ofThisThread() == null) {
+      Bursts.giveWay();
     }
   }
 

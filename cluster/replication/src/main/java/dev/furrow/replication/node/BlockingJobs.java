@@ -1,7 +1,6 @@
 package dev.furrow.replication.node;
 
 import dev.furrow.replication.protocol.Environment;
-import dev.furrow.store.pacing.Burst;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -10,7 +9,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Runs the protocol's blocking work, and brings each outcome back in a turn.
@@ -62,7 +60,7 @@ final class BlockingJobs {
           }
         };
     if (bytes >= SHARED_BYTES) {
-      start(List.of(job), bytes);
+      start(List.of(job), bytes == Environment.BACKLOG ? replaying : threads);
       return;
     }
     gathered.add(job);
@@ -74,18 +72,16 @@ final class BlockingJobs {
 
   void flush() {
     if (!gathered.isEmpty()) {
-      start(List.copyOf(gathered), gatheredBytes);
+      start(List.copyOf(gathered), threads);
       gathered.clear();
       gatheredBytes = 0;
     }
   }
 
-  private void start(List<Job> jobs, long bytes) {
-    Supplier<List<Runnable>> work = () -> jobs.stream().map(Job::run).toList();
-    Executor executor = bytes == Environment.BACKLOG ? replaying : threads;
+  private void start(List<Job> jobs, Executor executor) {
     executor.execute(
         () -> {
-          List<Runnable> outcomes = bytes < Environment.BACKLOG ? Burst.call(work) : work.get();
+          List<Runnable> outcomes = jobs.stream().map(Job::run).toList();
           turns.execute(
               () -> {
                 outcomes.forEach(Runnable::run);

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.furrow.core.Bursts;
 import dev.furrow.replication.protocol.Journal;
 import dev.furrow.replication.wal.LogRecord.CutHeader;
 import dev.furrow.replication.wal.LogRecord.EntryHeader;
@@ -159,6 +160,7 @@ final class LogFile implements Closeable {
     for (int done = 0; done < bytes.length; ) {
       if (!buffer.hasRemaining()) {
         drain(buffer, disk);
+        Bursts.giveWay();
       }
       int part = Math.min(bytes.length - done, buffer.remaining());
       buffer.put(bytes, done, part);

@@ -55,6 +55,9 @@ public final class WriteAheadLog implements Journal, Closeable {
   /** No writer waits for a cut's record, so it rides along with the next entry if there is one. */
   private static final long CUT_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
+  /** The kernel copies this much in about one step of a burst. */
+  private static final int WRITE_BYTES = 512 << 10;
+
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
   private static final long HUNG_NANOS = SECONDS.toNanos(5);
   private static final long LATELY_NANOS = SECONDS.toNanos(2);
@@ -87,7 +90,7 @@ public final class WriteAheadLog implements Journal, Closeable {
   private long lastSequence;
 
   // Owned by the writer.
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 20);
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(WRITE_BYTES);
   private @Nullable LogFile current;
   private long lastFileNumber;
   private final Queue<Payload> recent = new ArrayDeque<>();

@@ -1,5 +1,6 @@
 package dev.furrow.store.write;
 
+import dev.furrow.core.Bursts;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FieldType;
 import dev.furrow.core.Level;
@@ -18,7 +19,6 @@ import dev.furrow.store.memory.MemoryBudget;
 import dev.furrow.store.memory.RowRun;
 import dev.furrow.store.memory.SpilledBatch;
 import dev.furrow.store.memory.UnsavedRows;
-import dev.furrow.store.pacing.Burst;
 import dev.furrow.store.table.StoreTable;
 import dev.furrow.store.table.Tables;
 import java.util.ArrayList;
@@ -77,7 +77,7 @@ final class Appender {
     int runs = Math.ceilDiv(batch.size(), RowRun.mostRows(memory.width(), level.get()));
     int most = Math.ceilDiv(batch.size(), Math.max(1, runs));
     for (int from = 0; from < batch.size(); from += most) {
-      Burst.giveWay();
+      Bursts.giveWay();
       run.reset(
           memory.width(), Math.min(most, batch.size() - from), width, batch.entities().bytes());
       convertKeys(batch, from, acceptedAt);

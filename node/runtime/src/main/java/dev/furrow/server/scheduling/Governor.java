@@ -1,5 +1,6 @@
 package dev.furrow.server.scheduling;
 
+import dev.furrow.core.Bursts;
 import dev.furrow.store.pacing.Background;
 import java.time.Duration;
 import java.util.HashMap;
@@ -228,6 +229,7 @@ public final class Governor {
       boolean isLate = isShortOfCpu && (forLoops.areLate() || aLoopIsFull || aStreamIsBehind);
       ofCores.review(isLate || loopShare < 1, span, now);
       ofDisk.review(forDisk.areLate(), span, now);
+      Bursts.giveWayUntil(aStreamIsBehind || loopShare < 1 ? now : now + MEMORY_NANOS);
     }
     reviewedAt = now;
     aLoopIsFull = false;

@@ -1,6 +1,7 @@
 package dev.furrow.server.decisions;
 
 import dev.furrow.catalog.Catalog;
+import dev.furrow.core.Bursts;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -16,7 +17,6 @@ import dev.furrow.core.rows.TableSchema;
 import dev.furrow.replication.ShardBudget;
 import dev.furrow.replication.Shards;
 import dev.furrow.store.RowVersion;
-import dev.furrow.store.pacing.Burst;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -271,7 +271,7 @@ public final class ShardedLog<T extends Logged> {
     writer.schedule(
         () -> {
           flushOnTheBeat();
-          Burst.run(this::flush);
+          flush();
           if (late != null) {
             late.endBeat();
           }
@@ -294,7 +294,7 @@ public final class ShardedLog<T extends Logged> {
   private void sortOut(Intake.Bundle bundle) {
     Row row = new Row(table.fields().size());
     for (Bytes.Reader rows = new Bytes.Reader(bundle.rows()); rows.remaining() > 0; ) {
-      Burst.giveWay();
+      Bursts.giveWay();
       outbox((int) rows.varint()).add(SingleRows.read(rows, row));
     }
     bundle.stored().forEach((shard, stored) -> outbox(shard).endBundle(stored));
@@ -379,7 +379,7 @@ public final class ShardedLog<T extends Logged> {
       if (rows == null) {
         return;
       }
-      Burst.giveWay();
+      Bursts.giveWay();
       ShardWrite write = ShardWrite.streamed(table.id(), rows.build(), List.of());
       submit(new Batch(shard, write, false, stored), countedBytes);
       lastSize = rows.size();

@@ -4,6 +4,7 @@ import static org.apache.kafka.common.record.internal.DefaultRecordBatch.CRC_OFF
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORDS_COUNT_OFFSET;
 import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
+import dev.furrow.core.Bursts;
 import dev.furrow.server.kafka.formats.RecordDecoder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -67,6 +68,7 @@ public final class Unpacker implements AutoCloseable {
 
   /** A batch without records has one piece too, which carries its offsets. A failure lasts. */
   RecordBatch nextPiece() {
+    Bursts.giveWay();
     try {
       if (packed == null) {
         throw new IOException("it is damaged");

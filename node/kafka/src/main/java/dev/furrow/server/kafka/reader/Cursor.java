@@ -1,6 +1,7 @@
 package dev.furrow.server.kafka.reader;
 
 import dev.furrow.catalog.shards.FeedKey;
+import dev.furrow.core.Bursts;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErasedRows;
 import dev.furrow.core.Erasure;
@@ -64,6 +65,9 @@ final class Cursor implements AutoCloseable {
       }
     }
   }
+
+  /** Looking at the clock for each record would add a fiftieth to its cost. */
+  private static final int RECORDS_PER_LOOK = 16;
 
   private final Context context;
   private final Topic topic;
@@ -218,6 +222,7 @@ final class Cursor implements AutoCloseable {
     List<ShardFeed> broken = new ArrayList<>();
     long nanos = System.nanoTime();
     for (ShardFeed feed : feeds) {
+      Bursts.giveWay();
       feed.pump(nanos);
       if (feed.isBroken()) {
         byShard[feed.shard()] = null;
@@ -260,9 +265,13 @@ final class Cursor implements AutoCloseable {
   /** Hands each record to its shard's feed, and returns how many rows were new. */
   int take(ConsumerRecords<ByteBuffer, ByteBuffer> records, long now) {
     int taken = 0;
+    int seen = 0;
     fields.refresh();
     for (TopicPartition at : records.partitions()) {
       for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records.records(at)) {
+        if (++seen % RECORDS_PER_LOOK == 0) {
+          Bursts.giveWay();
+        }
         taken += (changes != null ? takeChange(changes, record, now) : take(record, now)) ? 1 : 0;
       }
     }
