@@ -66,7 +66,7 @@ final class EpollSet {
 
   final FileDescriptor descriptor = Native.newEpollCreate();
 
-  private static MethodHandle function(
+  static MethodHandle function(
       String name, FunctionDescriptor signature, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);

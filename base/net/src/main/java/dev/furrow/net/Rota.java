@@ -14,13 +14,19 @@ import org.jspecify.annotations.Nullable;
  * reads no clock. See journal/shared-sockets.md.
  */
 final class Rota {
-  /** About a millisecond of work. What a loop has taken waits if that loop stalls. */
-  static final int HANDFUL = 8;
+  /** A request waits for several of its loop's rounds, and for any stall, so rounds are short. */
+  static final int HANDFUL = 4;
+
+  /** The jobs that a loop may be passed before it shows that it runs. */
+  static final int MOST_PASSED = 8;
 
   static final int MOST_TAKEN = 1_024;
 
-  /** How long a socket may wait for the first loop. One that keeps up takes all more often. */
-  static final long PATIENCE_NANOS = Duration.ofNanos(1_500_000).toNanos();
+  /** How long a socket may wait for the first loop. */
+  static final long PATIENCE_NANOS = Duration.ofNanos(400_000).toNanos();
+
+  /** By then, whatever help there is has come. */
+  static final long HELP_COMES_NANOS = Duration.ofMillis(3).toNanos();
 
   static final long SHORTEST_NAP_NANOS = Duration.ofMillis(1).toNanos();
   static final long LONGEST_NAP_NANOS = Duration.ofSeconds(1).toNanos();
@@ -62,6 +68,7 @@ final class Rota {
     private volatile int waiting;
     private volatile long behindAt;
     private volatile long taken;
+    private volatile boolean leftSome;
 
     /** It knows of sockets that may be ready, and can't be sure that anybody else does. */
     private boolean owesALook;
@@ -99,6 +106,7 @@ final class Rota {
     int toTake(long now) {
       if (place >= allowed) {
         owesALook = false;
+        leftSome = false;
         return 0;
       }
       if (listens() && !owesALook) {
@@ -109,15 +117,16 @@ final class Rota {
       // If no loop is better off, requests must queue where they are in sight, and can be refused.
       boolean takes =
           load == Load.BEHIND
-              ? now - lookedAt > 2 * PATIENCE_NANOS || hasNoMoreThanOthers()
+              ? now - lookedAt > HELP_COMES_NANOS || hasNoMoreThanOthers()
               : owesALook || mayHaveWaited(now);
       if (!takes) {
         return 0;
       }
-      appetite =
-          owesALook && tookAt - emptiedAt > 0
-              ? Math.min(2 * appetite, MOST_TAKEN)
-              : Math.max(appetite / 2, HANDFUL);
+      boolean isFlooded =
+          leftSome
+              && tookAt - emptiedAt > 0
+              && (load == Load.BEHIND || now - emptiedAt > HELP_COMES_NANOS);
+      appetite = isFlooded ? Math.min(2 * appetite, MOST_TAKEN) : Math.max(appetite / 2, HANDFUL);
       lookedAt = now;
       return appetite;
     }
@@ -136,6 +145,7 @@ final class Rota {
       taken += count;
       tookAt = now;
       owesALook = count == appetite;
+      leftSome = owesALook;
       hasNews = owesALook;
       if (!owesALook) {
         emptiedAt = now;
@@ -151,15 +161,18 @@ final class Rota {
 
     /** The loop to pass a job to, if any is free. */
     @Nullable Post callForAJob() {
-      return call(HANDFUL);
+      return call(MOST_PASSED);
     }
 
-    /** A loop that has stalled answers no calls, so the next ones go past it. */
+    /**
+     * Calls go past a loop that is taking sockets already, or that has stalled and answers none.
+     */
     private @Nullable Post call(int mostUnanswered) {
       for (int other = 0; other < allowed; other++) {
         Post post = posts.get(other);
         if (other != place
             && post.load == Load.FREE
+            && !post.leftSome
             && post.unansweredCalls.get() < mostUnanswered) {
           post.unansweredCalls.incrementAndGet();
           return post;

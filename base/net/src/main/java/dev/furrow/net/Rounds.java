@@ -42,6 +42,7 @@ final class Rounds implements IoHandler {
     if (sockets == null) {
       return;
     }
+    TimeSlice.shorten();
     room = new EpollSet.Events(Rota.MOST_TAKEN);
     try {
       signal = own.register(new Signal(sockets.signal(), post));

@@ -2,6 +2,7 @@ package dev.furrow.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -16,14 +17,20 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,6 +92,26 @@ class CrewTest {
         settle(place);
       }
     }
+  }
+
+  @Test
+  void aLoopHasAShortTimeSliceThatItsThreadsDoNotInherit() throws Exception {
+    Callable<String> schedule = () -> Files.readString(Path.of("/proc/thread-self/sched"));
+    int[] kernel =
+        Stream.of(System.getProperty("os.version").split("\\D", 3))
+            .limit(2)
+            .mapToInt(Integer::parseInt)
+            .toArray();
+    assumeTrue(
+        Arrays.compare(kernel, new int[] {6, 12}) >= 0
+            && Files.exists(Path.of("/proc/thread-self/sched")));
+    String isShort = "se.slice +: +" + TimeSlice.SHORT.toNanos() + "\n";
+    FutureTask<String> ofChild = new FutureTask<>(schedule);
+
+    crew.loopAt(1).execute(() -> new Thread(ofChild).start());
+
+    assertThat(crew.loopAt(1).submit(schedule).get()).containsPattern(isShort);
+    assertThat(ofChild.get()).doesNotContainPattern(isShort);
   }
 
   private void settle(int place) throws Exception {

@@ -41,7 +41,7 @@ class RotaTest {
   @Test
   void aLoopThatKeepsUpDoesAllTheWork() {
     for (int i = 0; i < 100; i++) {
-      now += MILLI;
+      now += PATIENCE_NANOS / 2;
       arrive(HANDFUL - 1);
 
       assertThat(round(second)).isZero();
@@ -66,7 +66,6 @@ class RotaTest {
     Post loop = first;
     for (Post next : List.of(second, third)) {
       assertThat(round(loop)).isEqualTo(HANDFUL);
-      loop.report(Load.BEHIND, 5, now);
       assertThat(loop.callForSockets(now)).isSameAs(next);
       next.answer();
       loop = next;
@@ -74,6 +73,10 @@ class RotaTest {
 
     assertThat(round(third)).isEqualTo(HANDFUL);
     assertThat(third.maySleep()).isFalse();
+    assertThat(third.callForSockets(now)).isNull();
+    assertThat(round(first)).isEqualTo(HANDFUL);
+    now += Rota.HELP_COMES_NANOS;
+    assertThat(round(first)).as("once it is no burst").isEqualTo(2 * HANDFUL);
   }
 
   @Test
@@ -91,7 +94,7 @@ class RotaTest {
     }
 
     assertThat(called).containsExactly(second, third, null);
-    now += 2 * PATIENCE_NANOS;
+    now += Rota.HELP_COMES_NANOS;
     assertThat(round(first)).as("when no help has come").isEqualTo(4);
   }
 
@@ -100,7 +103,7 @@ class RotaTest {
     third.report(Load.BLOCKED, 5, now);
 
     assertThat(Stream.generate(first::callForAJob).limit(100).filter(second::equals))
-        .hasSize(HANDFUL);
+        .hasSize(Rota.MOST_PASSED);
     assertThat(first.callForAJob()).isNull();
   }
 
@@ -110,7 +113,7 @@ class RotaTest {
     all.forEach(loop -> loop.report(Load.BEHIND, 5, now));
     arrive(3_000);
 
-    for (int i = 0; i < 8; i++) {
+    for (int i = 0; i < 10; i++) {
       all.forEach(this::round);
     }
 
