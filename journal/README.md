@@ -746,3 +746,4 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1898](bugs/1898-inference-denies-a-withdrawal.md) | An inference call denied a withdrawal |
 | [1899](bugs/1899-reverted-patch-needs-purged-rows.md) | Reverting a patch made a holder's scores 410 |
 | [1900](bugs/1900-truncated-view-is-gone-for-good.md) | Under a retention, a truncated change feed's view was 410 for good |
+| [2220](bugs/2220-recovery-before-a-leap-is-not-backed-up.md) | A cluster that was recovered from before a leap of time was not backed up |

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * logs      START_END_ID/ID      one node's {@link Stretch}es
  * bases     TIME_ID              a base's list of files, which a root of the same name keeps
  * floors    TIME                 what only earlier instants need may be gone
+ * abandoned TIME_ID              an {@link AbandonedHistory}, which the recovery of TIME left behind
  * holds     TIME_EXPIRY_CLUSTER  that cluster is being restored, and the floor must not pass TIME
  * </pre>
  */
@@ -153,6 +154,42 @@ final class BackupObjects {
 
   void deleteBasesBefore(long time) {
     deleteBefore("bases", time);
+  }
+
+  void deleteBase(String name) {
+    store.delete(key("bases", name));
+  }
+
+  /** Its floors go first, since they would end every chapter that the recovered cluster opens. */
+  void setAside(AbandonedHistory history) {
+    if (floor() > history.foundAt()) {
+      store.putIfAbsent(key("floors", "" + history.foundAt()), NOTHING);
+      names("floors", "")
+          .filter(name -> timeOf(name) > history.foundAt())
+          .forEach(name -> store.delete(key("floors", name)));
+    }
+    write(keyOf(history), Json.bytes(history));
+  }
+
+  List<AbandonedHistory> abandoned() {
+    return names("abandoned", "")
+        .map(name -> Json.read(get(key("abandoned", name)), AbandonedHistory.class))
+        .toList();
+  }
+
+  void forget(AbandonedHistory history) {
+    store.delete(keyOf(history));
+  }
+
+  private String keyOf(AbandonedHistory history) {
+    return key("abandoned", history.since() + "_" + history.head().chapter().id());
+  }
+
+  /** Oldest first, without those that are wholly of some histories. */
+  List<Chapter> chaptersBeside(List<AbandonedHistory> abandoned) {
+    return chapters().stream()
+        .filter(chapter -> abandoned.stream().noneMatch(one -> one.hasAllOf(chapter)))
+        .toList();
   }
 
   List<String> bases() {

@@ -1,5 +1,9 @@
 package dev.furrow.backup;
 
+import org.jspecify.annotations.Nullable;
+import dev.furrow.core.Times;
+import java.util.HashSet;
+import java.util.Set;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Restores;
 import dev.furrow.catalog.access.AuditEntry;
@@ -18,6 +22,11 @@ import java.util.stream.Stream;
  * @param areWhole whether the archive has lost no record that they need
  */
 record DeadEnds(List<Catalog> catalogs, boolean areWhole) {
+  static final DeadEnds NONE = new DeadEnds(List.of(), true);
+
+  /** After every confirmation that has been given. */
+  static final long SO_FAR = Times.NEVER - 1;
+
   /**
    * Those of a cluster's recoveries that had not been confirmed by a time, or only without the
    * archive.
@@ -28,31 +37,52 @@ record DeadEnds(List<Catalog> catalogs, boolean areWhole) {
     String cluster = known.getFirst().cluster().id();
     NavigableSet<Long> recoveries = new TreeSet<>();
     known.forEach(catalog -> recoveries.addAll(recoveriesOpenAfter(time, catalog)));
-    List<Catalog> catalogs = new ArrayList<>();
-    boolean areWhole = true;
-    while (recoveries.pollLast() instanceof Long recovery && all.reachesBack(cluster, recovery)) {
-      Lineage.Newest end = all.newestOf(cluster, recovery);
-      areWhole &= end != null && end.isWhole();
-      if (end != null) {
-        catalogs.add(end.catalog());
-        // A recovery may have lost an earlier one.
-        recoveries.addAll(recoveriesOpenAfter(time, end.catalog()));
+    // A confirmation has repeated these under true dates, which their false ones would outrank.
+    Set<Long> owed = new HashSet<>(recoveriesOpenAfter(SO_FAR, known.getFirst()));
+    Set<Long> seen = new HashSet<>();
+    DeadEnds found = NONE;
+    while (recoveries.pollLast() instanceof Long recovery) {
+      if (!seen.add(recovery)) {
+        continue;
       }
+      DeadEnds ends =
+          all.reachesBack(cluster, recovery) ? of(all.newestOf(cluster, recovery)) : NONE;
+      if (owed.contains(recovery)) {
+        ends = all.abandonedBy(cluster, recovery).and(ends);
+      }
+      for (Catalog end : ends.catalogs) {
+        // A recovery may have lost an earlier one.
+        recoveries.addAll(recoveriesOpenAfter(time, end));
+        owed.addAll(recoveriesOpenAfter(SO_FAR, end));
+      }
+      found = found.and(ends);
     }
-    return new DeadEnds(catalogs, areWhole);
+    return found;
   }
 
-  /** Adds a history whose time had leapt, so that its last points are dated after the recovery. */
-  DeadEnds withOneAhead(Catalog recovered, Lineages all) {
-    List<TimeRange> lost = recovered.cluster().lost();
-    if (LostWithdrawals.mayBeOwed(recovered)
-        && all.newestOf(recovered.cluster().id()) instanceof Lineage.Newest last
-        && !last.catalog().cluster().lost().contains(lost.getLast())) {
-      return new DeadEnds(
-          Stream.concat(catalogs.stream(), Stream.of(last.catalog())).toList(),
-          areWhole && last.isWhole());
-    }
-    return this;
+  /** Null stands for one that can't be read. */
+  static DeadEnds of(Lineage.@Nullable Newest end) {
+    return end == null
+        ? new DeadEnds(List.of(), false)
+        : new DeadEnds(List.of(end.catalog()), end.isWhole());
+  }
+
+  /** Those of the recoveries that are still owed what was withdrawn. */
+  static DeadEnds owedTo(Catalog recovered, Lineages all) {
+    // Until it is set aside, an abandoned history is the newest. That may happen at any moment.
+    DeadEnds ahead =
+        LostWithdrawals.mayBeOwed(recovered)
+                && all.newestOf(recovered.cluster().id()) instanceof Lineage.Newest last
+                && !last.catalog().cluster().lost().contains(recovered.cluster().lost().getLast())
+            ? of(last)
+            : NONE;
+    return of(List.of(recovered), SO_FAR, all).and(ahead);
+  }
+
+  DeadEnds and(DeadEnds other) {
+    return new DeadEnds(
+        Stream.concat(catalogs.stream(), other.catalogs.stream()).toList(),
+        areWhole && other.areWhole);
   }
 
   /** An ancestor's are left out, since the restore that made the cluster has heeded them. */

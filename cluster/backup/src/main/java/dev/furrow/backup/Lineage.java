@@ -28,7 +28,7 @@ final class Lineage {
   /** Oldest first. */
   final List<Chapter> chapters;
 
-  private final boolean hasDamageAfterHead;
+  final boolean hasDamageAfterHead;
 
   /**
    * @param isWhole if not, the catalog has only the {@link LastingChanges} that could still be read
@@ -55,9 +55,10 @@ final class Lineage {
 
   /** The same of the points before a time, whether or not later ones follow them. */
   static @Nullable Lineage of(BackupObjects objects, long before) {
+    List<AbandonedHistory> abandoned = objects.abandoned();
     long floor = objects.floor();
     List<Chapter> kept =
-        objects.chapters().stream()
+        objects.chaptersBeside(abandoned).stream()
             .filter(chapter -> chapter.end() > floor)
             .sorted(Comparator.comparingLong(Chapter::end))
             .toList();
@@ -66,7 +67,7 @@ final class Lineage {
     for (Chapter chapter : kept.reversed()) {
       if (chapter.start() < before && (newest == null || chapter.end() > newest.time())) {
         for (Point.Id id : objects.pointsOf(chapter).reversed()) {
-          if (id.time() >= before) {
+          if (id.time() >= before || abandoned.stream().anyMatch(one -> one.has(id))) {
             continue;
           }
           newestListed = Math.max(newestListed, id.time());
@@ -109,6 +110,15 @@ final class Lineage {
   /** One that a hold keeps, whatever the floor has become. */
   static Lineage held(BackupObjects objects, Point.Id head, BackupObjects.Hold hold) {
     return new Lineage(objects, objects.point(head), hold.from(), objects.chapters(), false);
+  }
+
+  static Lineage ofAbandoned(BackupObjects objects, AbandonedHistory history) {
+    return new Lineage(
+        objects,
+        objects.point(history.head()),
+        objects.floor(),
+        history.chapters(),
+        history.hasDamageAfterHead());
   }
 
   /** The newest restorable instant is always within the window. */

@@ -61,7 +61,7 @@ final class Lineages {
       return newest;
     }
     long reached = lineage == null || newest == null ? Times.BEGINNING : lineage.head.time();
-    for (Chapter chapter : objects.chapters().reversed()) {
+    for (Chapter chapter : objects.chaptersBeside(objects.abandoned()).reversed()) {
       if (reached < chapter.start()
           && chapter.start() < before
           && unlessLost(() -> objects.registryAtStartOf(chapter).catalog())
@@ -70,6 +70,15 @@ final class Lineages {
       }
     }
     return newest;
+  }
+
+  /** The ends of what a recovery left behind at later times than its own. */
+  DeadEnds abandonedBy(String cluster, long recovery) {
+    BackupObjects objects = new BackupObjects(store, cluster);
+    return objects.abandoned().stream()
+        .filter(history -> history.since() == recovery)
+        .map(history -> DeadEnds.of(unlessLost(() -> Lineage.ofAbandoned(objects, history).newest())))
+        .reduce(DeadEnds.NONE, DeadEnds::and);
   }
 
   /** Whether a cluster recorded anything before a time, which has not been pruned. */

@@ -15,9 +15,6 @@ public final class LostWithdrawals {
   /** Starts the reason of an operator who makes do with {@link #asFarAsRecorded}. */
   public static final String WAIVER = "despite the lost record:";
 
-  /** After every confirmation that has been given. */
-  private static final long SO_FAR = Times.NEVER - 1;
-
   private LostWithdrawals() {}
 
   /** Of the recoveries that are not confirmed yet. Refused if the archive may have lost any. */
@@ -31,7 +28,7 @@ public final class LostWithdrawals {
 
   /** Whether a recovery awaits its confirmation, or got that without the archive. */
   public static boolean mayBeOwed(Catalog catalog) {
-    return !DeadEnds.recoveriesOpenAfter(SO_FAR, catalog).isEmpty();
+    return !DeadEnds.recoveriesOpenAfter(DeadEnds.SO_FAR, catalog).isEmpty();
   }
 
   /** Whether they may be owed although no confirmation is to come. */
@@ -45,8 +42,7 @@ public final class LostWithdrawals {
   }
 
   private static List<Change> find(Catalog recovered, ObjectStore store, boolean mustBeWhole) {
-    Lineages all = new Lineages(store);
-    DeadEnds ends = DeadEnds.of(List.of(recovered), SO_FAR, all).withOneAhead(recovered, all);
+    DeadEnds ends = DeadEnds.owedTo(recovered, new Lineages(store));
     if (mustBeWhole && !ends.areWhole()) {
       throw FurrowException.refused(
           "the archive has lost a record from before the recovery, which may have had an erasure or a revocation. Repeat those from your own records, and then start the reason with `%s`"

@@ -1,5 +1,6 @@
 package dev.furrow.backup;
 
+import dev.furrow.core.TimeRange;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
@@ -51,6 +52,9 @@ public final class PointWriter {
 
   /** Whether {@code last} is surely in the archive, in a chapter of this writer. */
   private boolean writing;
+
+  /** The registry's lost times when the archive was last searched for what they abandoned. */
+  private List<TimeRange> heeded = List.of();
 
   private @Nullable Point last;
   private volatile long through;
@@ -111,7 +115,7 @@ public final class PointWriter {
     writing = false;
     try {
       if (resumes) {
-        last = Lineage.of(objects.get()) instanceof Lineage found ? found.head : null;
+        last = newestOfOwnHistory();
         through = last == null ? 0 : last.through();
         promised = Math.min(promised, through);
       } else {
@@ -122,6 +126,27 @@ public final class PointWriter {
       report(e.getMessage());
       return false;
     }
+  }
+
+  private @Nullable Point newestOfOwnHistory() {
+    BackupObjects archived = objects.get();
+    Lineage found = Lineage.of(archived);
+    if (found == null) {
+      return null;
+    }
+    long newest = found.head.time();
+    List<TimeRange> lost = cluster.newsAfter(newest, false).catalog().cluster().lost();
+    if (!lost.equals(heeded)
+        && AbandonedHistory.find(found, lost.getLast(), () -> cluster.newsAfter(newest, false).time())
+            instanceof AbandonedHistory abandoned) {
+      LOG.warn(
+          "The recovery left restore points behind that are dated up to {}. They are set aside",
+          Times.format(newest));
+      archived.setAside(abandoned);
+      found = Lineage.of(archived);
+    }
+    heeded = lost;
+    return found == null ? null : found.head;
   }
 
   private void report(@Nullable String found) {
@@ -164,6 +189,9 @@ public final class PointWriter {
     RegistryNews news = cluster.newsAfter(after, false);
     if (news.time() <= after) {
       writing = !resumes;
+      if (news.time() < after) {
+        report("the archive's newest point is of %s, which is yet to come".formatted(Times.format(after)));
+      }
       return false;
     }
     Chapter chapter = before == null || resumes ? null : before.id().chapter();

@@ -17,6 +17,7 @@ public final class Pruner {
   public static boolean keepsAnyFrom(long time, Archive archive, String cluster) {
     BackupObjects objects = new BackupObjects(archive.objects(), cluster);
     return objects.chapters().stream().anyMatch(chapter -> chapter.start() <= time)
+        || objects.abandoned().stream().anyMatch(history -> history.since() <= time)
         || archive.roots(ROOTS).stream()
             .anyMatch(root -> BackupObjects.timeOf(root.substring(ROOTS.length())) <= time);
   }
@@ -55,7 +56,8 @@ public final class Pruner {
     if (lineage == null) {
       return;
     }
-    long oldest = lineage.firstWithin(window);
+    // Points that are dated ahead are an abandoned history's, until the writer sets that aside.
+    long oldest = Math.min(now, lineage.firstWithin(window));
     if (lineage.lastBy(oldest, lineage.head.id()) instanceof Point point) {
       objects.raiseFloor(
           point.tracks().stream()
@@ -63,6 +65,9 @@ public final class Pruner {
               .reduce(point.id().chapter().start(), Math::min));
     }
     long floor = objects.floor();
+    if (floor > now) {
+      return;
+    }
     List<BackupObjects.Hold> holds = objects.holds();
     long cutoff =
         holds.stream()
@@ -77,5 +82,13 @@ public final class Pruner {
             .filter(root -> BackupObjects.timeOf(root.substring(ROOTS.length())) < cutoff)
             .toList(),
         archive::release);
+    for (AbandonedHistory history : objects.abandoned()) {
+      if (history.hasEndedBy(cutoff)) {
+        history.chapters().forEach(objects::delete);
+        CallsAhead.runAll(history.bases(), objects::deleteBase);
+        CallsAhead.runAll(history.bases(), base -> archive.release(ROOTS + base));
+        objects.forget(history);
+      }
+    }
   }
 }

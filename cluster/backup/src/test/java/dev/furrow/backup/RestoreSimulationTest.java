@@ -565,27 +565,59 @@ class RestoreSimulationTest {
     assertRestores(leader.through());
   }
 
-  @Test
-  @KnownBug(failsWith = "the restored instant")
-  void aClusterThatIsRecoveredFromBeforeALeapOfTimeIsBackedUp() throws IOException {
+  /** A short leap stays within a chapter, and a long one has the leapt cluster prune its past. */
+  @ParameterizedTest
+  @CsvSource({"PT10M,P14D", "PT2H,P14D", "P400D,PT20S", "PT61S,P14D"})
+  void aClusterThatIsRecoveredFromBeforeALeapOfTimeIsBackedUp(Duration leap, Duration kept)
+      throws IOException {
     found(25);
-    window = Duration.ofDays(14);
-    cluster.pass(Times.HOUR);
+    window = kept;
+    leader = cluster.newWriter();
+    play(6);
     settle();
+    cluster.pass(Times.of(leap));
+    cluster.commit(
+        Command.Erase.of(cluster.catalog().cluster(), "borrower", EntityKey.of(1), "a letter", 0));
+    play(leap.toMinutes() > 1 ? 150 : 6);
+    settle();
+    Pruner.prune(cluster.archive, cluster.id, cluster.time(), window);
+    List<String> leapt = cluster.objects.keys("");
     putBack(25);
     long known = cluster.time();
     cluster.resumeAt(known + Times.MINUTE);
     cluster.commit(new Command.RecoverRegistry(known, "the machine was put back"));
-    cluster.write(0, LoadState.STREAMED);
+    long recoveredAt = cluster.time();
+    cluster.pass(leap.toMinutes() > 1 ? 0 : Times.MINUTE);
     for (int step = 0; step < 20; step++) {
-      cluster.commit(new Command.Tick(List.of()));
+      writeAPoint();
       finishOne(cluster.uploads);
-      leader.step(window);
     }
 
     assertThat(Origin.read(prepare(null)).time())
         .as("the restored instant")
-        .isBetween(known + Times.MINUTE, cluster.time());
+        .isBetween(recoveredAt, cluster.time());
+    assertThat(catalogIn(prepare(null)).allErasures()).hasSize(1);
+    assertThatThrownBy(() -> prepare(recoveredAt)).isInstanceOf(FurrowException.class);
+    assertThat(LastRecord.of(cluster.objects, cluster.id).witness()).isEqualTo(cluster.witness());
+
+    cluster.commit(
+        new Command.ConfirmRestore("done", LostWithdrawals.of(cluster.catalog(), cluster.objects)));
+    assertThat(cluster.catalog().allErasures()).hasSize(1);
+    leader = cluster.newWriter();
+    play(12);
+    settle();
+    assertRestores(leader.through());
+    assertThat(scrubEveryChapter(new PointScrub(leader, cluster.id))).isNull();
+
+    window = WINDOW;
+    cluster.pass(3 * Times.DAY); // Past the holds of those restores.
+    play(150);
+    settle();
+    collectGarbage();
+    assertThat(Pruner.keepsAnyFrom(recoveredAt, cluster.archive, cluster.id)).isFalse();
+    assertThat(cluster.objects.keys("backup/")).doesNotContainAnyElementsOf(leapt);
+    assertThat(cluster.objects.keys("roots/")).doesNotContainAnyElementsOf(leapt);
+    assertRestores(leader.through());
   }
 
   /** Goes on from the founding, which the same seed repeats. Returns how far it had come. */

@@ -133,8 +133,12 @@ public final class Archive implements AutoCloseable {
 
   /** This cluster's roots in a folder such as {@code points/}, sorted. */
   public List<String> roots(String folder) {
-    int start = rootKey("").length();
-    return objects.keys(rootKey(folder)).stream().map(key -> key.substring(start)).toList();
+    return roots(objects, cluster, folder);
+  }
+
+  public static List<String> roots(ObjectStore objects, String cluster, String folder) {
+    String all = ROOTS + cluster + "/";
+    return objects.keys(all + folder).stream().map(key -> key.substring(all.length())).toList();
   }
 
   public void release(String root) {
