@@ -305,7 +305,6 @@ def test_binary_tensors_are_told_what_to_send(node: Node) -> None:
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the footer's note of the calendar is not read")
 def test_a_date_in_sparks_legacy_calendar_keeps_its_day(
     client: furrow.Client, node: Node, tmp_path: Path
 ) -> None:

@@ -1,5 +1,7 @@
 package dev.furrow.files;
 
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import static java.util.stream.Collectors.joining;
 
 import dev.furrow.core.FurrowException;
@@ -95,12 +97,56 @@ final class ParquetSource {
   /** The rows, for a FROM clause. */
   String relation() {
     String read = "read_parquet(" + file + ", hive_partitioning = false)";
-    List<String> instants = unmarkedInstants(read);
-    return instants.isEmpty()
-        ? read
-        : instants.stream()
-            .map(name -> "%1$s::TIMESTAMPTZ AS %1$s".formatted(Duck.identifier(name)))
-            .collect(joining(", ", "(SELECT * REPLACE (", ") FROM " + read + ")"));
+    String zoned =
+        replacing(
+            read,
+            unmarkedInstants(read).stream()
+                .map(name -> "%1$s::TIMESTAMPTZ AS %1$s".formatted(Duck.identifier(name)))
+                .toList());
+    return replacing(zoned, rebasedTimes(zoned));
+  }
+
+  private static String replacing(String relation, List<String> columns) {
+    return columns.isEmpty()
+        ? relation
+        : columns.stream().collect(joining(", ", "(SELECT * REPLACE (", ") FROM " + relation + ")"));
+  }
+
+  /** The columns that Spark would read by its {@link HybridCalendar}, as the footer tells. */
+  private List<String> rebasedTimes(String relation) {
+    List<String> version = notes("org.apache.spark.version");
+    if (version.isEmpty()) {
+      return List.of();
+    }
+    boolean areDatesOld =
+        version.getFirst().matches("[12]\\..*") || !notes("org.apache.spark.legacyDateTime").isEmpty();
+    boolean isInt96Old =
+        version.getFirst().matches("([12]|3\\.0)\\..*")
+            || !notes("org.apache.spark.legacyINT96").isEmpty();
+    List<Duck.Column> columns = areDatesOld || isInt96Old ? duck.columns(relation) : List.of();
+    List<String> rebased = new ArrayList<>();
+    for (int index = 0; index < columns.size(); index++) {
+      String name = Duck.identifier(columns.get(index).name());
+      String type = columns.get(index).type();
+      if (areDatesOld && type.equals("DATE")) {
+        rebased.add(HybridCalendar.dates(name) + " AS " + name);
+      } else if ((stored.get(index).isInt96() ? isInt96Old : areDatesOld)
+          && type.equals("TIMESTAMP WITH TIME ZONE")) {
+        rebased.add(HybridCalendar.instants(name, sparkZone()) + " AS " + name);
+      }
+    }
+    return rebased;
+  }
+
+  /** Before 3.2, Spark did not note it. */
+  private ZoneId sparkZone() {
+    String name = notes("org.apache.spark.timeZone").stream().findFirst().orElse("UTC");
+    try {
+      return ZoneId.of(name, ZoneId.SHORT_IDS);
+    } catch (DateTimeException _) {
+      throw FurrowException.badInput(
+          "the file's footer says that Spark wrote it in the unknown zone '%.100s'".formatted(name));
+    }
   }
 
   ParquetColumn bind(int index, Duck.Column column, Cell cell, Nulls nulls) {
