@@ -76,7 +76,6 @@ def test_one_manifest_with_categories_trains_and_registers(client: furrow.Client
         client.training_set(labels, {"tills": {"ref": "trades@v1:tills", "categories": [1]}})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a score looks only for its subject's key")
 def test_a_score_with_an_unknown_second_key_says_so(client: furrow.Client) -> None:
     fed = {"version": 1, "team": "risk", "time": "at", "feed": "stream", "watermark": "caught_up"}
     fed["complete_from"] = "2020-01-01T00:00:00Z"
@@ -101,3 +100,14 @@ def test_a_score_with_an_unknown_second_key_says_so(client: furrow.Client) -> No
     answers = [client.score("mistyped", 1, entities={"kiosk": key}) for key in ("7", "007")]
 
     assert [answer.unknown_entity for answer in answers] == [False, True]
+
+    def said(wallet: int, kiosk: str | None) -> tuple[object, object]:
+        answer = client.post("/v1/models/mistyped/score", {"entity": wallet, "entities": {"kiosk": kiosk}})
+        return answer.get("unknown_entity"), answer.get("unknown_types")
+
+    assert said(1, "007") == (True, ["kiosk"])
+    assert said(2, "007") == (True, ["wallet", "kiosk"])
+    assert said(2, "7") == (True, None)
+    assert said(1, None) == (None, None)
+    keys = pd.DataFrame({"wallet": 1, "kiosk": ["7", "007"]})
+    assert client.score_set(keys, model="mistyped").table["_unknown_entity"].to_pylist() == [False, True]

@@ -28,7 +28,7 @@ class Score:
     degraded: bool = False
     features: Json | None = None
     unknown_entity: bool = False
-    """No table had a row of the entity, so the key may be a mistake."""
+    """No table had a row of the entity, or of one in `entities`, so a key may be a mistake."""
     reasons: list[Json] | None = None
     """A `code` and a `weight` for each adverse reason, largest first, if they were asked for."""
 

@@ -121,7 +121,7 @@ components:
         float_types: {$ref: '#/components/schemas/FloatTypes'}
         refusal: {type: string}
         lag_cause: {type: string, enum: [feed, copy, interruption], description: Why it was refused as stale.}
-        unknown_entity: {type: boolean, description: No table had a row of the entity.}
+        unknown_entity: {type: boolean, description: "No table had a row of the entity, or of another key of the request."}
     Explanation:
       type: object
       required: [decision]

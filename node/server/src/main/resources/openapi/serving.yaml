@@ -50,7 +50,8 @@ paths:
                   as_of: {$ref: '#/components/schemas/Time'}
                   lag_ms: {type: integer}
                   degraded: {type: boolean, description: 'The answer accepted more than 5 s of lag, or a value may lack rows.'}
-                  unknown_entity: {type: boolean, description: No table had a row of the entity.}
+                  unknown_entity: {type: boolean, description: "No table had a row of the entity, or of another key of the request."}
+                  unknown_types: {type: array, items: {type: string}, description: "The types of those keys, unless only the subject's is unknown."}
                   decision_id: {type: string}
                   reasons: {$ref: '#/components/schemas/Reasons'}
                   features: {$ref: '#/components/schemas/Cells'}

@@ -1,5 +1,6 @@
 package dev.furrow.features;
 
+import java.util.stream.Stream;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
@@ -27,7 +28,11 @@ public record Gathered(List<byte[]> parts) {
 
   private static final Status[] STATUSES = Status.values();
 
-  private static final int STATUS = 7;
+  private static final int STATUS = 3;
+
+  /** On each value of a part whose key no table knows. From level 7. */
+  private static final int UNKNOWN_KEY = 4;
+
   private static final int SIMULATED = 8;
   private static final int DEGRADED = 16;
   private static final int TEXT = 32;
@@ -38,10 +43,15 @@ public record Gathered(List<byte[]> parts) {
   private static final int REFUSAL = TEXT | WIDE;
 
   public static byte[] encode(Values values) {
+    return encode(values, false);
+  }
+
+  public static byte[] encode(Values values, boolean isKeyUnknown) {
     Bytes.Writer out = new Bytes.Writer(values.size() * (1 + Long.BYTES));
     for (int index = 0; index < values.size(); index++) {
       int head =
           values.status(index).ordinal()
+              | (isKeyUnknown ? UNKNOWN_KEY : 0)
               | (values.isSimulated(index) ? SIMULATED : 0)
               | (values.isDegraded(index) ? DEGRADED : 0)
               | (values.eventTime(index) != Times.NEVER ? TIMED : 0);
@@ -59,6 +69,22 @@ public record Gathered(List<byte[]> parts) {
       }
     }
     return out.toArray();
+  }
+
+  /** The types, besides the subject, for which the request gave a key that no table knows. */
+  public List<String> unknownTypes(Plan plan) {
+    List<String> types = List.of();
+    for (int number = 0; number < parts.size(); number++) {
+      byte[] values = parts.get(number);
+      if (!hasFailed(values) && (values[0] & UNKNOWN_KEY) != 0) {
+        PlanPart part = plan.parts().get(number);
+        String type = part.keyColumns().getFirst();
+        if (part.link() == null && !type.equals(plan.subject()) && !types.contains(type)) {
+          types = Stream.concat(types.stream(), Stream.of(type)).toList();
+        }
+      }
+    }
+    return types;
   }
 
   /** The characters of all the texts among a part's values. */

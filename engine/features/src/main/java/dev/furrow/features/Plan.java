@@ -249,6 +249,11 @@ public final class Plan {
     return ownKey.isEmpty() ? null : ownKey.getFirst();
   }
 
+  /** Whether it is a part's, and its key is made up of several types' keys. */
+  public boolean hasCompositeKey() {
+    return ownKey.size() > 1;
+  }
+
   /** Whether it needs {@link Gathered} values among its {@link Inputs}. */
   public boolean hasParts() {
     return gatheredIndexes.length > 0;

@@ -44,13 +44,12 @@ final class FeastAnswer {
    */
   private FeastAnswer(List<String> keys, List<ObjectNode> rows, List<JsonNode> answers) {
     for (String entity : keys) {
-      boolean isSubject = entity.equals(keys.getFirst());
       add(
           entity,
           new Column(
               rows.stream().map(row -> row.get(entity)).toList(),
               answers.stream()
-                  .map(one -> isSubject && isUnknown(one) ? "NOT_FOUND" : "PRESENT")
+                  .map(one -> unknownTypes(one, keys).contains(entity) ? "NOT_FOUND" : "PRESENT")
                   .toList(),
               Collections.nCopies(rows.size(), NO_TIME)));
     }
@@ -146,7 +145,7 @@ final class FeastAnswer {
                   row ->
                       !values.get(row).isNull()
                           ? "PRESENT"
-                          : isUnknown(scores.get(row)) ? "NOT_FOUND" : "NULL_VALUE")
+                          : unknownTypes(scores.get(row), keys).contains(keys.getFirst()) ? "NOT_FOUND" : "NULL_VALUE")
               .toList();
       answer.add(label, new Column(values, statuses, times));
     }
@@ -171,8 +170,12 @@ final class FeastAnswer {
     return Response.json(Map.of("metadata", new Metadata(names, degraded), "results", columns));
   }
 
-  private static boolean isUnknown(JsonNode answer) {
-    return answer.has("unknown_entity");
+  /** An answer lists them unless only its subject is unknown. */
+  private static List<String> unknownTypes(JsonNode answer, List<String> keys) {
+    if (answer.has("unknown_types")) {
+      return answer.get("unknown_types").valueStream().map(JsonNode::asString).toList();
+    }
+    return answer.has("unknown_entity") ? List.of(keys.getFirst()) : List.of();
   }
 
   private static String statusOf(JsonNode value) {

@@ -1,5 +1,6 @@
 package dev.furrow.server.serving;
 
+import java.util.stream.Stream;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Restrictions;
@@ -195,6 +196,10 @@ public record Assessment(
         request.isReplay()
             ? Decision.Outcome.REPLAYED
             : degraded ? Decision.Outcome.DEGRADED : Decision.Outcome.ANSWERED;
+    List<String> unknownTypes = others.values().unknownTypes(model.plan());
+    if (!known && !unknownTypes.isEmpty()) {
+      unknownTypes = Stream.concat(Stream.ofNullable(model.plan().subject()), unknownTypes.stream()).toList();
+    }
     Decision decision =
         question.answered(
             asOf,
@@ -204,9 +209,9 @@ public record Assessment(
             score,
             reasons,
             lag / Times.MILLISECOND,
-            !known);
+            !known || !unknownTypes.isEmpty());
     return new Answer(
-        decision, ScoreWriter.write(question, decision, degraded, model, values), grant);
+        decision, ScoreWriter.write(question, decision, degraded, unknownTypes, model, values), grant);
   }
 
   private List<ReasonCode> reasons(Evaluator evaluator, Values values, @Nullable Double score) {

@@ -1,5 +1,6 @@
 package dev.furrow.server.serving;
 
+import dev.furrow.features.Plan;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Staleness;
@@ -407,6 +408,19 @@ final class PartReader {
         _ -> new FedPlan(catalog, PlanPart.compile(catalog, spec)));
   }
 
+  /** Follows a read. Most pairs of keys have no row, so that is no sign of a mistake. */
+  private static boolean isUnknown(
+      Evaluator evaluator, Catalog catalog, Plan plan, ShardStore store, Lookup lookup) {
+    try {
+      return !plan.hasCompositeKey()
+          && catalog.cluster().follows(Level.V0_7, lookup.asOf())
+          && !evaluator.knows(plan, catalog, store, lookup.key(), lookup.asOf());
+    } catch (FurrowException e) {
+      e.rethrowUnless(ErrorCode.GONE);
+      return false;
+    }
+  }
+
   private static Answer evaluate(
       Evaluator evaluator,
       Catalog catalog,
@@ -433,6 +447,8 @@ final class PartReader {
                 sweep)
             : evaluator.read(
                 part.plan(), catalog, store, key, lookup.eventTime(), asOf, Inputs.NONE);
+    boolean isUnknown =
+        order.kind() != Kind.TRAINING && isUnknown(evaluator, catalog, part.plan(), store, lookup);
     Feeds.Lag lag =
         switch (order.kind()) {
           case LIVE, SCORE ->
@@ -446,7 +462,7 @@ final class PartReader {
                   order,
                   lookup);
         };
-    byte[] encoded = Gathered.encode(values);
+    byte[] encoded = Gathered.encode(values, isUnknown);
     if (order.isRationed()
         && encoded.length > order.allowance() + BYTES_PER_NUMBER * values.size()) {
       throw new FurrowException(ErrorCode.TOO_LARGE, "this part's texts must be asked for alone");

@@ -65,11 +65,11 @@ final class ScoreWriter {
   }
 
   static byte[] write(
-      Question question, Decision decision, boolean degraded, LoadedModel model, Values values) {
+      Question question, Decision decision, boolean degraded, List<String> unknownTypes, LoadedModel model, Values values) {
     ThreadLocal<ScoreWriter> own = asksForCbor(question.accept()) ? FOR_CBOR : FOR_JSON;
     byte[] answer = null;
     try {
-      answer = own.get().writeObject(question, decision, degraded, model, values);
+      answer = own.get().writeObject(question, decision, degraded, unknownTypes, model, values);
       return answer;
     } finally {
       if (answer == null || answer.length > MOST_KEPT_BYTES) {
@@ -79,10 +79,15 @@ final class ScoreWriter {
   }
 
   private byte[] writeObject(
-      Question question, Decision decision, boolean degraded, LoadedModel model, Values values) {
+      Question question, Decision decision, boolean degraded, List<String> unknownTypes, LoadedModel model, Values values) {
     bytes.reset();
     out.writeStartObject();
     writeDecision(decision, degraded);
+    if (!unknownTypes.isEmpty()) {
+      out.writeArrayPropertyStart("unknown_types");
+      unknownTypes.forEach(out::writeString);
+      out.writeEndArray();
+    }
     if (question.request().includeFeatures() || model.scorer() == null) {
       out.writeName(FEATURES);
       if (model.names().accept().equals(question.accept())) {
