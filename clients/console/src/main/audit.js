@@ -3,6 +3,7 @@
 import { get, url } from "./api.js";
 import { h } from "./dom.js";
 import { capitalized, count, plural, words } from "./format.js";
+import { remember } from "./navigation.js";
 import {
   card,
   code,
@@ -18,17 +19,22 @@ import {
   time,
 } from "./parts.js";
 
-/** @import { AuditEntry } from "./types.js" */
+/** @import { AuditEntry, Visit } from "./types.js" */
 
 const MOST_ENTRIES = 1000;
 
-export async function auditPage() {
+/** @param {Visit} visit */
+export async function auditPage({ state }) {
   const subject = input({
     type: "search",
+    value: state.subject,
     placeholder: "The exact name of a model, table or token",
   });
   const results = slot();
-  const search = () => results.show(entriesAbout(subject.value.trim()));
+  function search() {
+    remember({ subject: subject.value });
+    return results.show(entriesAbout(subject.value.trim()));
+  }
   await search();
   return [
     heading("Audit log", "Who changed what, when and why."),

@@ -4,7 +4,7 @@ import { h } from "./dom.js";
 import { capitalized, count, plural, words } from "./format.js";
 import { badge, card, code, figures, heading, muted, notice, table, time } from "./parts.js";
 import { legend } from "./plot.js";
-import { loadFeeds, openGapsCard, troubleCards } from "./streams.js";
+import { loadFeeds, standingGapsCard, troubleCards } from "./streams.js";
 
 /** @import { Backfill, Copy, Load, NodeStatus, ShardProblem, Status, Visit } from "./types.js" */
 
@@ -17,7 +17,7 @@ export async function clusterPage({ live }) {
     heading("Cluster", "Streams, nodes, shards and work in progress."),
     live.region(() => loadFeeds(live), troubleCards),
     live.region(() => live.get("/v1/status"), overview),
-    live.region(() => loadFeeds(live), openGapsCard),
+    live.region(() => loadFeeds(live), standingGapsCard),
     // These need a majority of the registry, and this page matters most when there is none.
     live.region(
       () => Promise.all([live.get(`/v1/loads?limit=${LOADS_SEARCHED}`), live.get("/v1/backfills")]),

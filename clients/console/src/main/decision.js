@@ -22,7 +22,7 @@ import {
 } from "./parts.js";
 import { pairs, rowTable } from "./rows.js";
 
-/** @import { Decision, ExplainedFeature, Explanation, GateResult, Numeral, Value, Visit } from "./types.js" */
+/** @import { Decision, ExplainedFeature, Explanation, GateResult, Numeral, Reason, Value, Visit } from "./types.js" */
 
 /** @param {Visit} visit */
 export async function decisionPage({ path: [id = ""] }) {
@@ -47,7 +47,10 @@ export async function decisionPage({ path: [id = ""] }) {
   return [
     top,
     decision.unknown_entity &&
-      notice("warn", "No table had a row of this key, so the model saw nothing about it."),
+      notice(
+        "warn",
+        `No table had a row of ${decision.entities ? "one of these keys" : "this key"}, so the model saw nothing about it.`,
+      ),
     answer.not_replayed &&
       notice("warn", `The score could not be replayed: ${answer.not_replayed}`),
     figures([
@@ -69,6 +72,7 @@ export async function decisionPage({ path: [id = ""] }) {
           ],
       ["With today's knowledge", score(answer.corrected_score), changesSince(answer)],
     ]),
+    decision.reasons && reasonsCard(decision.reasons, answer.corrected_reasons),
     featuresCard(answer),
     gapsCard(answer.gaps ?? []),
     h("div", { class: "columns" }, requestCard(decision), provenanceCard(answer)),
@@ -123,6 +127,26 @@ function correction(feature) {
   return same ? muted("same") : shown(corrected);
 }
 
+/**
+ * @param {Reason[]} served
+ * @param {Reason[]} [corrected]
+ */
+function reasonsCard(served, corrected) {
+  /** @param {Reason[]} reasons */
+  const listed = (reasons) =>
+    reasons.length === 0
+      ? muted("None is adverse")
+      : reasons.map((reason) => h("div", {}, code(reason.code), ` ${measure(reason.weight)}`));
+  return card(
+    "Reasons",
+    "Largest first, with their weights",
+    facts([
+      ["Served", listed(served)],
+      ["With today's knowledge", corrected && listed(corrected)],
+    ]),
+  );
+}
+
 /** @param {Explanation} explanation */
 function featuresCard({ features, bias, provenance }) {
   const largest = Math.max(
@@ -153,7 +177,7 @@ function featuresCard({ features, bias, provenance }) {
  * @param {number} largest
  */
 function shareBar(share, largest) {
-  const half = 110;
+  const half = 80;
   const length = (Math.abs(share) / largest) * half;
   return h(
     "div",

@@ -68,8 +68,9 @@ export async function decisionsPage({ state }) {
   });
   const results = slot();
 
-  function search() {
-    remember({
+  /** @param {string} [cursor] */
+  function search(cursor) {
+    const typed = {
       entity: entity.value,
       entityType: entityType.value,
       reference: reference.value,
@@ -77,35 +78,38 @@ export async function decisionsPage({ state }) {
       outcome: outcome.value,
       firstDay: firstDay.value,
       lastDay: lastDay.value,
-    });
-    return results.show(
-      find({
-        entity: entity.value || undefined,
-        entity_type: entityType.value || undefined,
-        reference: reference.value || undefined,
-        model: model.value || undefined,
-        outcomes: outcome.value ? [outcome.value] : undefined,
-        from: instant(firstDay.valueAsNumber),
-        to: instant(lastDay.valueAsNumber + milliseconds("1d")),
-      }),
-    );
+    };
+    const query = {
+      entity: entity.value || undefined,
+      entity_type: entityType.value || undefined,
+      reference: reference.value || undefined,
+      model: model.value || undefined,
+      outcomes: outcome.value ? [outcome.value] : undefined,
+      from: instant(firstDay.valueAsNumber),
+      to: instant(lastDay.valueAsNumber + milliseconds("1d")),
+    };
+    /** @type {(from?: string) => Promise<void>} */
+    const turnTo = (from) => {
+      remember({ ...typed, cursor: from ?? "" });
+      return results.show(find(query, from, turnTo));
+    };
+    return turnTo(cursor);
   }
 
   /**
    * @param {{entity_type: string | undefined} & Record<string, unknown>} query
-   * @param {string} [cursor]
+   * @param {string | undefined} cursor
+   * @param {(cursor: string) => unknown} turnTo
    * @returns {Promise<HTMLElement>}
    */
-  async function find(query, cursor) {
+  async function find(query, cursor, turnTo) {
     /** @type {DecisionPage} */
     const { decisions, next } = await post("/v1/decisions/search", {
       ...query,
       cursor,
       limit: PAGE,
     });
-    const older =
-      next &&
-      h("button", { type: "button", click: () => results.show(find(query, next)) }, "Older");
+    const older = next && h("button", { type: "button", click: () => turnTo(next) }, "Older");
     return card(
       cursor ? "Older decisions" : "Newest decisions",
       h("div", { class: "actions" }, readAt(), older),
@@ -119,7 +123,7 @@ export async function decisionsPage({ state }) {
     );
   }
 
-  await search();
+  await search(state.cursor || undefined);
   return [
     heading(
       "Decisions",
@@ -133,7 +137,7 @@ export async function decisionsPage({ state }) {
     ),
     form(
       "filters",
-      search,
+      () => search(),
       field("Borrower", entity),
       field("Key type", entityType),
       field("Reference", reference),

@@ -79,6 +79,7 @@ function details(live, feature) {
         ["Value", code(feature.formula)],
         ...namesIn(feature),
         ["Entity", code(entity)],
+        ...aboutItsOrigins(feature),
         ["Defined", time(feature.state.defined_at)],
         ["Published", feature.state.published_at ? time(feature.state.published_at) : "Not yet"],
       ]),
@@ -93,6 +94,18 @@ function details(live, feature) {
       (lists) => gapsCard(lists.flatMap(({ gaps }) => gaps)),
     ),
   ];
+}
+
+/**
+ * @param {Feature} feature
+ * @returns {[string, string | undefined][]}
+ */
+function aboutItsOrigins(feature) {
+  const tables = tablesBehind(feature).map(({ schema }) => schema.name);
+  return [...new Set([feature.view.definition.id, ...tables])].map((subject) => [
+    `About ${subject}`,
+    feature.descriptions[subject],
+  ]);
 }
 
 /**

@@ -104,6 +104,11 @@ function indexOf(features) {
 /** @param {Feature} feature */
 function searchText(feature) {
   const sources = tablesBehind(feature).map((source) => source.schema.name);
+  const described = [
+    feature.view.definition.id,
+    ...sources,
+    ...modelsOver(feature).map((model) => `model ${model}`),
+  ];
   return [
     feature.ref,
     feature.formula,
@@ -111,6 +116,7 @@ function searchText(feature) {
     feature.view.definition.team,
     ...sources,
     ...modelsOver(feature),
+    ...described.map((subject) => feature.descriptions[subject]),
   ]
     .join(" ")
     .toLowerCase();

@@ -34,11 +34,15 @@ export const capitalized = (text) => text.charAt(0).toUpperCase() + text.slice(1
 export const toSecond = (instant) => instant.slice(0, 19).replace("T", " ");
 
 /**
- * A time as `toSecond` shows it stands for all of its second. Any other text is left to the API.
+ * A time as `toSecond` shows it stands for all of its second, and a date or a minute for its start.
+ * Without a zone they are UTC. Any other text is left to the API.
  * @param {string} text
  */
-export const fromShown = (text) =>
-  text.replace(/^(\d{4}-\d\d-\d\d) (\d\d:\d\d:\d\d)$/, "$1T$2.999999Z");
+export function fromShown(text) {
+  const [, day, minute = "00:00", second, fraction = ".999999"] =
+    /^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d)(?:(:\d\d)(\.\d+)?)?)?(?: ?UTC)?$/i.exec(text) ?? [];
+  return day ? `${day}T${minute}${second ? second + fraction : ":00"}Z` : text;
+}
 
 /**
  * The next microsecond, which ends a range that includes this one.

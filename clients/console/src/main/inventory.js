@@ -3,7 +3,7 @@
 import { badge } from "./parts.js";
 
 /** @import { Watch } from "./live.js" */
-/** @import { Aggregate, Catalog, Manifest, Table, View, ViewDefinition } from "./types.js" */
+/** @import { Catalog, Manifest, Table, View, ViewDefinition } from "./types.js" */
 
 /**
  * @typedef {object} Feature
@@ -13,6 +13,7 @@ import { badge } from "./parts.js";
  * @property {View["states"][number]} state
  * @property {string} formula
  * @property {string | undefined} description
+ * @property {Record<string, string>} descriptions all that the catalog has, by subject
  * @property {Table | undefined} table what it reads, unless it is derived
  * @property {Feature[]} uses
  * @property {Feature[]} usedBy
@@ -35,7 +36,7 @@ export function featuresOf([catalog, { manifests }]) {
   /** @type {Map<string, Feature>} */
   const features = new Map();
   for (const view of catalog.views) {
-    for (const [index, { name, ...meaning }] of formulas(view.definition).entries()) {
+    for (const [index, { name, ...meaning }] of formulas(view.definition, catalog).entries()) {
       const ref = `${view.definition.id}:${name}`;
       const state = /** @type {Feature["state"]} */ (view.states[index]);
       const table = tables.get(view.table_id);
@@ -46,6 +47,7 @@ export function featuresOf([catalog, { manifests }]) {
         state,
         ...meaning,
         description: catalog.descriptions?.[ref],
+        descriptions: catalog.descriptions ?? {},
         table,
         uses: [],
         usedBy: [],
@@ -73,13 +75,16 @@ export function featuresOf([catalog, { manifests }]) {
  */
 const named = (refs) => [...new Set(refs.flatMap((ref) => ref.match(/\S+:\S+/g) ?? []))];
 
-/** @param {ViewDefinition} view */
-function formulas(view) {
+/**
+ * @param {ViewDefinition} view
+ * @param {Catalog} catalog
+ */
+function formulas(view, catalog) {
   switch (view.kind) {
     case "aggregated":
-      return view.features.map((feature) => ({
-        name: feature.name,
-        formula: describe(feature),
+      return view.features.map(({ name }) => ({
+        name,
+        formula: catalog.formulas?.[`${view.id}:${name}`] ?? `see furrow catalog ${view.id}`,
       }));
     case "stored":
       return view.schema.fields.map(({ name, type }) => ({
@@ -89,19 +94,6 @@ function formulas(view) {
     case "derived":
       return view.features.map(({ name, expr }) => ({ name, formula: expr }));
   }
-}
-
-/** @param {Aggregate} aggregate */
-function describe({ agg, of = "", where, window = "all time", hop, newest, p }) {
-  return [
-    `${agg}(${of}${p === undefined ? "" : `, ${p}`})`,
-    newest && `of the newest ${newest}`,
-    `over ${window}`,
-    hop && `every ${hop}`,
-    where && `where ${where}`,
-  ]
-    .filter(Boolean)
-    .join(" ");
 }
 
 /**

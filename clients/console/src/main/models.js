@@ -56,7 +56,13 @@ function registryCard({ models, rollbacks, failing, withdrawn }) {
     table(
       models,
       [
-        ["Model", ({ name }) => link(["models", name], name)],
+        [
+          "Model",
+          ({ name, description }) => [
+            link(["models", name], name),
+            description && h("div", { class: "prose" }, description),
+          ],
+        ],
         ["Owner", ({ team }) => team],
         ["Versions", ({ versions }) => versions, "number"],
         [
@@ -136,9 +142,10 @@ export async function modelPage({ path: [name = "", chosen], actor, state, live 
   return [
     heading(
       name,
-      live.region(
-        loadModel,
-        ({ team, versions }) => `Owned by ${team} · ${plural(versions.length, "version")}`,
+      live.region(loadModel, ({ team, versions, description }) =>
+        [description, `Owned by ${team}`, plural(versions.length, "version")]
+          .filter(Boolean)
+          .join(" · "),
       ),
       live.region(loadAliases, ({ model, moves }) =>
         model.rollbacks.map((readiness) => rollbackButton(model, readiness, moves, actor, live)),
@@ -314,8 +321,11 @@ function historyCard(moves) {
       moves.toReversed(),
       [
         ["When", (move) => [time(move.accepted_at), h("div", { class: "muted" }, move.author)]],
-        ["Move", moveBadge],
-        ["Change", (move) => [change(move), h("div", { class: "muted" }, move.reason)], "wide"],
+        [
+          "Change",
+          (move) => [moveBadge(move), " ", change(move), h("div", { class: "muted" }, move.reason)],
+          "wide",
+        ],
       ],
       "No version has been promoted.",
     ),

@@ -147,6 +147,8 @@ function openDialog({ model, alias, version, canary, target, targets }, seen, li
   let unsettled;
   let allowed = false;
   let sending = false;
+  /** @type {{inPlan?: string, inAnswer?: string}} */
+  const refused = {};
 
   function offer() {
     const inDoubt = unsettled !== undefined;
@@ -155,6 +157,8 @@ function openDialog({ model, alias, version, canary, target, targets }, seen, li
     }
     // A move that went through makes its own dry run fail.
     plan.hidden = inDoubt;
+    problem.hidden =
+      !inDoubt && refused.inPlan !== undefined && refused.inPlan === refused.inAnswer;
     confirm.disabled = sending || !(allowed || inDoubt);
     fill(confirm, allowed || inDoubt ? `Roll back to v${to.value}` : "Roll back");
     cancel.disabled = sending;
@@ -178,6 +182,7 @@ function openDialog({ model, alias, version, canary, target, targets }, seen, li
         const unmoved = later.length === 0;
         if (region.isConnected) {
           allowed = move !== undefined && unmoved;
+          refused.inPlan = refusal?.message;
           forceField.hidden &&= !(forceHelps && unmoved);
           fill(meanwhile, !unmoved && movedNotice(alias, later));
           offer();
@@ -209,6 +214,7 @@ function openDialog({ model, alias, version, canary, target, targets }, seen, li
     } catch (error) {
       if (isVerdict(error)) {
         unsettled = undefined; // The cluster would repeat the refusal for this key.
+        refused.inAnswer = error.message;
         fill(problem, failure(error));
       } else {
         fill(

@@ -72,19 +72,8 @@ export interface Shortfall {
   whole_from?: string | null;
 }
 
-export interface Aggregate {
-  name: string;
-  agg: string;
-  of?: string;
-  where?: string;
-  window?: string;
-  hop?: string;
-  newest?: number;
-  p?: number;
-}
-
 export type ViewDefinition = { id: string; team: string } & (
-  | { kind: "aggregated"; features: Aggregate[] }
+  | { kind: "aggregated"; features: { name: string }[] }
   | { kind: "stored"; schema: { fields: Field[] }; ttl?: string }
   | { kind: "derived"; uses?: Record<string, string>; features: { name: string; expr: string }[] }
 );
@@ -107,6 +96,7 @@ export interface Catalog {
   views: View[];
   retired: string[];
   descriptions?: Record<string, string>;
+  formulas?: Record<string, string>;
 }
 export interface Manifest {
   model: string;
@@ -199,6 +189,7 @@ export interface Readiness {
 
 export interface ModelSummary {
   name: string;
+  description?: string;
   team: string;
   versions: number;
   aliases: Record<string, number>;
@@ -219,6 +210,7 @@ export interface ModelVersion {
 
 export interface Model {
   name: string;
+  description?: string;
   team: string;
   aliases: Record<string, number>;
   canaries?: Record<string, Canary>;
@@ -264,7 +256,13 @@ export interface Decision {
   inputs?: Record<string, Cell>;
   refusal?: string;
   unknown_entity?: boolean;
+  reasons?: Reason[];
   entities?: Record<string, string | null>;
+}
+
+export interface Reason {
+  code: string;
+  weight: Numeral;
 }
 
 export interface DecisionPage {
@@ -320,6 +318,7 @@ export interface Explanation {
   reproduced: boolean;
   not_replayed?: string;
   corrected_score?: Numeral;
+  corrected_reasons?: Reason[];
   features: ExplainedFeature[];
   rows: {
     target: string;

@@ -105,13 +105,27 @@ test("an open page follows a stream that stops, and keeps the reader's place", a
   await expect(page.getByLabel("Search")).toBeFocused();
 });
 
-test("a formula has its percentile and its limit of events", async ({ page }) => {
-  const features = { least: { agg: "percentile", p: 0, of: "amount", newest: 3, window: "7d" } };
+test("a formula has every part of its definition", async ({ page }) => {
+  const features = {
+    least: { agg: "percentile", p: 0, of: "amount", newest: 3, window: "7d" },
+    debt: {
+      agg: "sum",
+      of: "amount",
+      latest_per: "account",
+      window: "3mo",
+      align: "month",
+      where: "type == 'open'",
+    },
+  };
   await apply({
     views: [{ name: "usual", version: 1, team: "cards", source: "account_events", features }],
   });
   await open(page, "features/usual@v1:least");
   await expect(card(page, "Definition")).toContainText(
     "percentile(amount, 0) of the newest 3 over 7d",
+  );
+  await visit(page, "features/usual@v1:debt");
+  await expect(card(page, "Definition")).toContainText(
+    "sum(amount) of the latest event for each account over the last 3 whole months and of those, where type == 'open'",
   );
 });

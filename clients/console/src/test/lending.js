@@ -70,7 +70,7 @@ export async function promoteEach(name, features, more = {}) {
  * @param {string} name
  * @param {number} completeForDays
  */
-function source(name, completeForDays) {
+export function source(name, completeForDays) {
   return {
     name,
     team: "platform",

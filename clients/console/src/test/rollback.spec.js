@@ -153,4 +153,5 @@ test("a dialog that offered to end a canary does not undo its promotion", async 
   expect(response.request().headers()).toHaveProperty("furrow-deadline");
   await expect(dialog).toContainText("has moved since this dialog opened");
   await expect(confirm).toBeDisabled();
+  await expect(dialog.getByRole("alert")).toHaveCount(1);
 });

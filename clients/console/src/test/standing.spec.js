@@ -8,6 +8,7 @@ import {
   holdout,
   promoteEach,
   register,
+  source,
   streamedView,
 } from "./lending.js";
 
@@ -123,7 +124,7 @@ test("the cluster's page names an overdue batch view, and no retired stream", as
   });
   await api(`/v1/loads/${id}/publish`, { rows: 0, allow_empty: true });
   await open(page, "cluster");
-  await expect(card(page, "Overdue loads")).toContainText(/weekly@v1.*20 d behind/);
+  await expect(card(page, "Batch tables in trouble")).toContainText(/weekly@v1.*20 d behind/);
   await expect(card(page, "Streams in trouble")).toContainText("ended@v1");
 
   await apply({ views: [{ ...ended, retired: true }] });
@@ -185,10 +186,113 @@ test("a decision is listed as known at its own instant, exact or as shown", asyn
   for (const [typed, meant] of [
     [as_of, as_of],
     [as_of.slice(0, 19).replace("T", " "), `${as_of.slice(0, 19)}.999999Z`],
+    [`${as_of.slice(0, -1).replace("T", " ")} UTC`, as_of],
   ]) {
     await page.getByLabel("As known at", { exact: true }).fill(typed);
     await page.keyboard.press("Enter");
     await expect(page.getByRole("main")).toContainText(`As known at ${meant}`);
     await expect(card(page, "Decisions")).toContainText("credit_risk v1");
   }
+});
+
+test("a date or a minute is taken as UTC", async ({ page }) => {
+  const minute = (await api("/v1/time")).time.slice(0, 16);
+  await open(page, "borrowers");
+  await page.getByLabel("Borrower", { exact: true }).fill("1");
+  for (const [typed, meant] of [
+    [minute.replace("T", " "), `${minute}:00Z`],
+    [minute.slice(0, 10), `${minute.slice(0, 10)}T00:00:00Z`],
+  ]) {
+    await page.getByLabel("As known at", { exact: true }).fill(typed);
+    const asked = page.waitForRequest((request) => `${request.postData()}`.includes(meant));
+    await page.keyboard.press("Enter");
+    await asked;
+  }
+});
+
+test("the cluster's page names a batch view that has missed a load, and its hole", async ({
+  page,
+}) => {
+  const columns = { entity: "borrower_id", time: "event_time", features: { score: "long" } };
+  await apply({
+    views: ["daily", "punctual"].map((name) => ({ name, version: 1, team: "risk", ...columns })),
+  });
+  const days = Array.from({ length: 10 }, (_, day) => daysAgo(day + 0.6));
+  for (const day of [8, 7, 5, 4, 3, 2, 1, 0]) {
+    const target = day >= 3 ? "daily@v1" : "punctual@v1";
+    const { id } = await api("/v1/loads", { target, from: days[day + 1], to: days[day] });
+    await api(`/v1/loads/${id}/publish`, { rows: 0, allow_empty: true });
+  }
+  await open(page, "cluster");
+  const trouble = card(page, "Batch tables in trouble");
+  await expect(trouble).toContainText(/daily@v1 is not current: its newest load ends/);
+  await expect(trouble).not.toContainText("punctual@v1");
+  await expect(card(page, "Gaps in the streams")).toContainText(/daily@v1.*Accepted/);
+});
+
+test("a model, a view and a source show their descriptions, and are found by them", async ({
+  page,
+}) => {
+  const tills = { ...source("tills", 60), description: "Receipts of shops" };
+  const features = { n: { agg: "count", window: "1h" } };
+  const view = { name: "visits", version: 1, team: "cards", source: "tills", features };
+  await apply({ sources: [tills], views: [{ ...view, description: "Footfall" }] });
+  await register("shopper", ["visits@v1:n"], { description: "Predicts loyalty" });
+  await open(page, "features");
+  await page.getByLabel("Search").fill("receipts footfall loyalty");
+  await expect(page.locator("tbody a code")).toHaveText(["visits@v1:n"]);
+  await visit(page, "features/visits@v1:n");
+  await expect(card(page, "Definition")).toContainText(/Footfall.*Receipts of shops/);
+  await visit(page, "models");
+  await expect(row(page, "shopper")).toContainText("Predicts loyalty");
+  await visit(page, "models/shopper");
+  await expect(page.getByRole("main")).toContainText("Predicts loyalty");
+});
+
+test("a decision shows the reasons that were served, and nothing is cut off", async ({ page }) => {
+  const reasons = {
+    baseline: { "spend@v1:total_30d": 0 },
+    codes: { HIGH_SPEND: ["spend@v1:total_30d"] },
+    adverse: "higher",
+  };
+  await promoteEach("reasoned", ["spend@v1:total_30d", "spend@v1:total_30d"], { reasons });
+  const { decision_id } = await api("/v1/models/reasoned/score", {
+    entity: 50,
+    reasons: 2,
+    durable: true,
+  });
+  await page.setViewportSize({ width: 1280, height: 800 });
+  const clipped = () =>
+    page
+      .locator(".table, td")
+      .evaluateAll((all) =>
+        all.filter((one) => one.scrollWidth > one.clientWidth + 1).map((one) => one.textContent),
+      );
+
+  await open(page, `decisions/${decision_id}`);
+  await expect(card(page, "Reasons")).toContainText(/Served\s*HIGH_SPEND 0\.\d/);
+  expect(await clipped()).toEqual([]);
+  await visit(page, "models/reasoned");
+  await expect(card(page, "Alias history")).toContainText("v1 → v2");
+  expect(await clipped()).toEqual([]);
+});
+
+test("older decisions and an audit's subject keep their place", async ({ page }) => {
+  for (let n = 0; n < 51; n++) {
+    await api("/v1/models/credit_risk/score", { entity: "pager", durable: n === 50 });
+  }
+  await open(page, "decisions");
+  await page.getByLabel("Borrower").fill("pager");
+  await page.getByRole("button", { name: "Search" }).click();
+  await page.getByRole("button", { name: "Older" }).click();
+  await card(page, "Older decisions").getByRole("link").first().click();
+  await expect(card(page, "Request")).toBeVisible();
+  await page.goBack();
+  await expect(card(page, "Older decisions")).toBeVisible();
+
+  await visit(page, "audit");
+  await page.getByLabel("Subject").fill("credit_risk");
+  await page.keyboard.press("Enter");
+  await page.reload();
+  await expect(page.getByLabel("Subject")).toHaveValue("credit_risk");
 });

@@ -81,6 +81,10 @@ paths:
                     type: object
                     description: By SOURCE, SOURCE:FIELD, VIEW@vN, VIEW@vN:FEATURE or "model NAME".
                     additionalProperties: {type: string}
+                  formulas:
+                    type: object
+                    description: By VIEW@vN:FEATURE, each aggregate in words. They are for people, and may be reworded.
+                    additionalProperties: {type: string}
                   readers:
                     type: object
                     description: By restricted source or view, the teams that may read it besides its own.

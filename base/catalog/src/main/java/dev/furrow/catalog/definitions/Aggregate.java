@@ -1,5 +1,9 @@
 package dev.furrow.catalog.definitions;
 
+import java.math.BigDecimal;
+import dev.furrow.core.Durations;
+import java.util.Objects;
+import static java.util.stream.Collectors.joining;
 import dev.furrow.core.rows.TableSchema;
 import java.time.Duration;
 import java.util.Locale;
@@ -67,6 +71,22 @@ public record Aggregate(
             Stream.ofNullable(where).flatMap(ExpressionNames::in),
             Stream.ofNullable(latestPer))
         .flatMap(names -> names);
+  }
+
+  /** All of it but its name, in words, and in the order in which its parts apply. */
+  public String formula() {
+    String share = p == null ? null : BigDecimal.valueOf(p).stripTrailingZeros().toPlainString();
+    String arguments =
+        Stream.of(of, share, n).filter(Objects::nonNull).map(String::valueOf).collect(joining(", "));
+    return Stream.of(
+            agg.spelling() + "(" + arguments + ")",
+            newest == null ? null : "of the newest " + newest,
+            latestPer == null ? null : "of the latest event for each " + latestPer,
+            "over " + (window == null ? "all time" : window.inWords()),
+            hop == null ? null : "every " + Durations.format(hop),
+            where == null ? null : (latestPer == null ? "where " : "and of those, where ") + where)
+        .filter(Objects::nonNull)
+        .collect(joining(" "));
   }
 
   /** What it uses that release 0.5.0 does not know, if anything. */

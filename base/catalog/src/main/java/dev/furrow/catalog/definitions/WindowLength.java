@@ -41,6 +41,15 @@ public record WindowLength(Kind kind, long micros) {
         : sliding(Durations.parse(text));
   }
 
+  String inWords() {
+    long months = micros / Months.LONGEST;
+    return switch (kind) {
+      case SLIDING -> toString();
+      case THIS_MONTH -> "this month so far";
+      case WHOLE_MONTHS -> months == 1 ? "the last whole month" : "the last " + months + " whole months";
+    };
+  }
+
   @JsonValue
   @Override
   public String toString() {

@@ -88,6 +88,17 @@ final class RehearsalFindings {
         requests.stream()
             .filter(take -> take.holder() == null)
             .collect(toMap(Take::way, Take::time, Math::max));
+    Set<String> answeredLately =
+        requests.stream()
+            .filter(take -> take.tried() && take.holder() == null && now - take.time() < WAY_KEPT)
+            .map(RehearsalFindings::callerOf)
+            .collect(toSet());
+    // Among a caller's sound requests, a faulty one says nothing of either version.
+    requests.removeIf(
+        take ->
+            take.holder() instanceof Refusal refusal
+                && isAboutInputs(refusal)
+                && answeredLately.contains(callerOf(take)));
     requests.sort(Comparator.comparingLong(Take::time).reversed());
     for (Take take : requests) {
       String caller = callerOf(take);

@@ -66,6 +66,18 @@ class RehearsalFindingsTest {
         .isEmpty();
   }
 
+  @Test
+  void aFaultyRequestAmongACallersSoundOnesRaisesNoAlarm() {
+    RehearsalRun.Refusal no = new RehearsalRun.Refusal(ErrorCode.BAD_INPUT, "no");
+    var faulty = new RehearsalRun.Take(null, new RehearsalRun.Way("web", 1), 2, true, no, no);
+    var sound = new RehearsalRun.Take(null, new RehearsalRun.Way("web", 0), 1, true, null, null);
+    var others = new RehearsalRun.Take(null, new RehearsalRun.Way("app", 0), 1, true, null, null);
+
+    assertThat(weigh(2, faulty, sound).rehearsal().holderRefusals()).isEmpty();
+    assertThat(weigh(2, faulty, sound).rehearsal().warnings()).isEmpty();
+    assertThat(weigh(2, faulty, others).rehearsal().holderRefusals()).hasSize(1);
+  }
+
   private static RehearsalFindings weigh(long now, RehearsalRun.Take... takes) {
     RehearsalFindings findings =
         new RehearsalFindings(new RehearsalRun.Cast("risk", "champion", 1, 2, false));

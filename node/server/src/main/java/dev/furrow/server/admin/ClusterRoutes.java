@@ -200,7 +200,7 @@ public final class ClusterRoutes implements RouteGroup {
         time,
         ahead == 0 ? null : ClockHistory.describe(ahead),
         Seats.problem(
-            seated, name -> reports.get(name) instanceof Report report && report.fillsItsSeat()),
+            seated, reports::containsKey, name -> reports.get(name) instanceof Report report && report.fillsItsSeat()),
         catalog.restores().problemAt(time),
         reports.values().stream()
             .map(Report::restorePoint)

@@ -1,5 +1,6 @@
 package dev.furrow.server.admin;
 
+import dev.furrow.catalog.definitions.AggregatedView;
 import static dev.furrow.server.http.Bodies.required;
 
 import dev.furrow.catalog.Catalog;
@@ -69,6 +70,7 @@ public final class DefinitionRoutes implements RouteGroup {
       Map<String, List<String>> readers,
       List<String> retired,
       Map<String, String> descriptions,
+      Map<String, String> formulas,
       @Nullable SignOnDefinition oidc) {}
 
   /**
@@ -233,7 +235,18 @@ public final class DefinitionRoutes implements RouteGroup {
             catalog.annotations().stream()
                 .filter(one -> !one.description().isEmpty())
                 .collect(Collectors.toMap(Annotation::subject, Annotation::description))),
+        formulas(catalog),
         catalog.signOn() instanceof SignOn signOn ? signOn.definition() : null);
+  }
+
+  private static Map<String, String> formulas(Catalog catalog) {
+    Map<String, String> formulas = new TreeMap<>();
+    for (View view : catalog.views()) {
+      if (view.definition() instanceof AggregatedView aggregated) {
+        aggregated.features().forEach(one -> formulas.put(view.id() + ":" + one.name(), one.formula()));
+      }
+    }
+    return formulas;
   }
 
   private Object stop(Request request) {

@@ -18,8 +18,14 @@ final class Seats {
   private Seats() {}
 
   /** Null if every member can vote. */
-  static @Nullable String problem(List<String> members, Predicate<String> canVote) {
-    List<String> absent = members.stream().filter(canVote.negate()).sorted().toList();
+  static @Nullable String problem(
+      List<String> members, Predicate<String> answers, Predicate<String> canVote) {
+    List<String> silent = members.stream().filter(answers.negate()).sorted().toList();
+    // Without a majority nobody can vote, so the others are not to blame.
+    List<String> absent =
+        2 * silent.size() >= members.size()
+            ? silent
+            : members.stream().filter(canVote.negate()).sorted().toList();
     if (absent.isEmpty()) {
       return null;
     }
