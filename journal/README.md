@@ -747,3 +747,7 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1899](bugs/1899-reverted-patch-needs-purged-rows.md) | Reverting a patch made a holder's scores 410 |
 | [1900](bugs/1900-truncated-view-is-gone-for-good.md) | Under a retention, a truncated change feed's view was 410 for good |
 | [2220](bugs/2220-recovery-before-a-leap-is-not-backed-up.md) | A cluster that was recovered from before a leap of time was not backed up |
+| [2221](bugs/2221-streamed-correction-erases-a-value.md) | A streamed correction erased the optional value that it left out |
+| [2222](bugs/2222-second-key-scores-as-zeros.md) | A score with a mistyped second key counted zeros |
+| [2223](bugs/2223-sparks-old-calendar.md) | Very old dates that Spark wrote in its `LEGACY` mode were read some days off |
+| [2224](bugs/2224-nine-faults-of-the-console.md) | The console showed a wrong formula, and all well while a batch table stopped scores |

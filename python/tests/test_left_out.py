@@ -93,15 +93,30 @@ def test_a_patch_may_have_a_null_beside_a_row_that_leaves_the_field_out(
     assert stored(client, view) == [460, None]
 
 
-@pytest.mark.xfail(strict=True, reason="a streamed row is not compared with the one that it replaces")
-def test_a_streamed_correction_erases_no_value_unmarked(client: furrow.Client, view: str) -> None:
+def test_a_streamed_correction_erases_a_value_only_with_a_null(client: furrow.Client, view: str) -> None:
     client.ingest(view, WHOLE)
 
-    with suppress(furrow.FurrowError):
+    with pytest.raises(furrow.FurrowError, match="does not name 'debt'"):
         client.ingest(view, pd.DataFrame([PART]))
+    assert stored(client, view) == [640, 9_000]
 
-    debt = client.read(1, [f"{view}:debt"])[f"{view}:debt"]
-    assert debt.value == 9_000 or debt.degraded
+    client.ingest(view, pd.DataFrame([PART | {"debt": None}]))
+    assert stored(client, view) == [460, None]
+
+
+def test_nor_does_one_in_the_call_that_has_the_value(client: furrow.Client, view: str) -> None:
+    with pytest.raises(furrow.FurrowError, match="does not name 'debt'"):
+        client.post(f"/v1/views/{view}/rows", [PART | {"debt": 9_000}, PART])  # type: ignore[arg-type]
+
+    assert stored(client, view) == [None, None]
+
+
+def test_a_later_row_may_leave_the_field_out(client: furrow.Client, view: str) -> None:
+    client.ingest(view, WHOLE)
+
+    client.ingest(view, pd.DataFrame([PART | {"at": AT + timedelta(hours=1)}]))
+
+    assert stored(client, view) == [460, None]
 
 
 @pytest.mark.xfail(strict=True, reason="a table does not remember which undeclared names it has had")

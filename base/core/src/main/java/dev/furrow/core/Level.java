@@ -49,7 +49,8 @@ public enum Level {
    * load leaves out. A replay or discard of rejects keeps its answer. A decision's id tells its
    * subject's type, and one at an erasure's instant stays. A part's copy judges its lag, and sends
    * a key's refusal in place of its values. A batch table of unknown cadence is current for two
-   * days.
+   * days. A streamed correction is refused or marked if it leaves out an optional field that has a
+   * value. A part says whether a table knows its key.
    */
   V0_7(7);
 

@@ -177,6 +177,17 @@ public record Table(
         level.isAtLeast(Level.V0_6));
   }
 
+  /**
+   * The fields whose value is in doubt once a record has left them out. A topic's own {@code
+   * optional} is the word that its producers leave out only nulls.
+   */
+  public List<String> doubtedIfLeftOut(Level level) {
+    List<String> vouchedFor = kafka() instanceof KafkaSettings topic ? topic.optional() : List.of();
+    return !level.isAtLeast(Level.V0_7) || isMirror() || vouchedFor.contains(TableSchema.EVERY_FIELD)
+        ? omissible(UnnamedFields.none(id()), level).presumed()
+        : optionalFields().stream().filter(name -> !vouchedFor.contains(name)).toList();
+  }
+
   /** The optional fields that no definition has called so. */
   public List<String> presumedOptional() {
     return stream == null ? List.of() : stream.sparse();

@@ -15,6 +15,11 @@ import java.util.stream.Stream;
  */
 public record Omissible(
     List<String> optional, List<String> awaited, List<String> presumed, boolean checksNames) {
+  /** The same, where no optional field may be left out if that erases a value. */
+  public Omissible erasingNothing() {
+    return new Omissible(optional, awaited, optional, checksNames);
+  }
+
   /**
    * A load's nulls stand for the truth throughout its range, so it awaits no field, and may leave
    * out only those that the definition says so of, where that erases no value.

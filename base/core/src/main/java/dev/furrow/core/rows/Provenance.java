@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param role what the definition said of that key, when the record was read
  * @param isInTurn whether a reader gave it to its shard, as opposed to a replay. Level 4 did not
  *     say.
- * @param isPartial whether it left out a field that only an upgrade made optional
+ * @param isPartial whether it left out a field, and its topic does not say that this means null
  */
 public record Provenance(
     Kind kind,

@@ -128,7 +128,7 @@ final class PlainEvents {
     for (int row = contested.nextSetBit(0); row >= 0; row = contested.nextSetBit(row + 1)) {
       contested.set(row, records.partition(row) >= 0);
     }
-    contested.or(records.rowsWith(Provenance::isPartial));
+    contested.or(mayBlank(table, rows, records.rowsWith(Provenance::isPartial), now));
     Part[] doubts = table.companion(Companion.DOUBTED).parts();
     for (int row = 0; doubts.length > 0 && row < rows.size(); row++) {
       if (overlap(doubts, rows.eventTime(row))) {
@@ -137,6 +137,25 @@ final class PlainEvents {
     }
     contested.and(plain);
     return contested;
+  }
+
+  /** Those of the partial rows whose entity has another row at their time. Few are corrections. */
+  private BitSet mayBlank(StoreTable table, RowBatch rows, BitSet partial, long now) {
+    if (partial.isEmpty()) {
+      return partial;
+    }
+    BitSet found = SharedPlaces.repeated(rows);
+    found.and(partial);
+    RecentVersions recent = new RecentVersions(table, health, now);
+    partial.stream()
+        .forEach(
+            row ->
+                recent.visit(
+                    rows.entity(row),
+                    new TimeRange(rows.eventTime(row), rows.eventTime(row) + 1),
+                    now - LONGEST_SAY,
+                    (_, _) -> found.set(row)));
+    return found;
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.furrow.store.write;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RowBatch;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -34,6 +36,16 @@ final class SharedPlaces {
           found.set(row);
         }
       }
+    }
+    return found;
+  }
+
+  /** The rows whose place an earlier one has, or one of an equal hash. */
+  static BitSet repeated(RowBatch rows) {
+    LongSet places = new LongOpenHashSet(rows.size());
+    BitSet found = new BitSet();
+    for (int row = 0; row < rows.size(); row++) {
+      found.set(row, !places.add(placeOf(rows, row)));
     }
     return found;
   }

@@ -1,5 +1,15 @@
 package dev.furrow.server.ingest;
 
+import java.util.function.Function;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import dev.furrow.core.rows.RollCall;
+import dev.furrow.core.EntityKey;
+import dev.furrow.core.Level;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.catalog.Catalog;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
@@ -26,8 +36,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a row that leaves out an {@linkplain Omissible#presumed optional} field, if the row that
- * it replaces has a value there. Its writer may well think that the value stays.
+ * Refuses a row that leaves out an optional field, if the row that it replaces has a value there.
+ * Its writer may well think that the value stays.
  */
 public final class Blankings {
   /** Keeps each call short, since scoring may be waiting for its thread. */
@@ -36,13 +46,19 @@ public final class Blankings {
   /**
    * @param omitted for each row, the fields that it left out
    * @param batch null for posted rows
+   * @param declared the fields that a view's posted row may lack although an earlier row has them
    */
   private record Query(
       int table,
       boolean hasIds,
       byte[] rows,
       List<List<Integer>> omitted,
-      LoadState.@Nullable Kind batch) {}
+      LoadState.@Nullable Kind batch,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> declared) {
+    Query {
+      declared = Objects.requireNonNullElse(declared, List.of());
+    }
+  }
 
   /** The first row that would lose values, and in which fields; no fields if none would. */
   private record Loss(String row, List<Integer> fields) {}
@@ -61,22 +77,70 @@ public final class Blankings {
     return calls.json(name, pace, Query.class, Loss.class, (_, store, query) -> find(store, query));
   }
 
+  /** What posted rows are read by. Below level 7, only presumed fields are watched. */
+  public static Omissible ofPosts(Catalog catalog, Table table) {
+    Omissible omissible = catalog.omissible(table);
+    return watchesAll(catalog) ? omissible.erasingNothing() : omissible;
+  }
+
+  private static boolean watchesAll(Catalog catalog) {
+    return catalog.cluster().level().isAtLeast(Level.V0_7);
+  }
+
   /** Asks no shard unless such a field was left out. */
-  void refuse(TableSchema table, RowBodies.Rows body) {
-    refuse(table, body, null);
+  void refuse(Table table, RowBodies.Rows body) {
+    if (body.leftOut(null).isEmpty()) {
+      return;
+    }
+    TableSchema schema = table.schema();
+    BitSet declared = new BitSet();
+    if (watchesAll(timeline.catalog())) {
+      refuseWithin(schema, body);
+      declared.or(RollCall.positions(schema, table.optionalFields()));
+      declared.andNot(RollCall.positions(schema, timeline.catalog().omissible(table).presumed()));
+    }
+    refuse(schema, body, null, declared.stream().boxed().toList());
+  }
+
+  /** A call may hold both a row and its correction. */
+  private static void refuseWithin(TableSchema table, RowBodies.Rows body) {
+    record Identity(EntityKey entity, long time, @Nullable Object id) {}
+    RowBatch rows = body.batch();
+    Map<Identity, Integer> lastRows = HashMap.newHashMap(rows.size());
+    for (int row = 0; row < rows.size(); row++) {
+      var own =
+          new Identity(rows.entity(row), rows.eventTime(row), table.hasIds() ? idOf(rows, row) : null);
+      if (lastRows.put(own, row) instanceof Integer earlier && !rows.isRetraction(earlier)) {
+        List<Integer> lost =
+            body.omittedBy(row).stream()
+                .filter(field -> field < rows.fieldCount() && !rows.isNull(field, earlier))
+                .toList();
+        if (!lost.isEmpty()) {
+          throw refusalOfCorrection(table, lossIn(rows, row, lost));
+        }
+      }
+    }
   }
 
   /** The same for a batch's rows. */
-  public void refuse(TableSchema table, RowBodies.Rows body, LoadState.@Nullable Kind batch) {
+  public void refuse(TableSchema table, RowBodies.Rows body, LoadState.Kind batch) {
+    refuse(table, body, batch, List.of());
+  }
+
+  private void refuse(
+      TableSchema table, RowBodies.Rows body, LoadState.@Nullable Kind batch, List<Integer> declared) {
     BitSet lacking = new BitSet();
     body.leftOut(batch).forEach(field -> lacking.or(body.omitted().get(field)));
     ShardCall<Query, Loss> call = lacking.cardinality() < ROWS_PER_ROUND ? amongFew : amongMany;
     while (!lacking.isEmpty()) {
       List<Integer> round = lacking.stream().limit(ROWS_PER_ROUND).boxed().toList();
       round.forEach(lacking::clear);
-      for (Loss loss : Rerouting.call(timeline, map -> ask(call, map, table, body, round, batch))) {
+      Function<List<Integer>, Query> about = rows -> query(table, body, rows, batch, declared);
+      for (Loss loss : Rerouting.call(timeline, map -> ask(call, map, body.batch(), round, about))) {
         if (!loss.fields().isEmpty()) {
-          throw batch == null ? refusal(table, loss) : refusalInBatch(table, loss);
+          throw batch == null && Collections.disjoint(loss.fields(), declared)
+              ? refusal(table, loss)
+              : refusalOfCorrection(table, loss);
         }
       }
     }
@@ -85,21 +149,20 @@ public final class Blankings {
   private List<Loss> ask(
       ShardCall<Query, Loss> call,
       ShardMap map,
-      TableSchema table,
-      RowBodies.Rows body,
+      RowBatch all,
       List<Integer> round,
-      LoadState.@Nullable Kind batch) {
+      Function<List<Integer>, Query> about) {
     List<CompletableFuture<Loss>> answers = new ArrayList<>();
     round.stream()
-        .collect(Collectors.groupingBy(row -> map.shardOf(body.batch().entityHash(row))))
+        .collect(Collectors.groupingBy(row -> map.shardOf(all.entityHash(row))))
         .forEach(
             (shard, rows) ->
-                answers.add(call.on(shard, timeline.time(), query(table, body, rows, batch))));
+                answers.add(call.on(shard, timeline.time(), about.apply(rows))));
     return Futures.awaitAll(answers);
   }
 
   private static Query query(
-      TableSchema table, RowBodies.Rows body, List<Integer> rows, LoadState.@Nullable Kind kind) {
+      TableSchema table, RowBodies.Rows body, List<Integer> rows, LoadState.@Nullable Kind kind, List<Integer> declared) {
     RowBatch.Builder batch = new RowBatch.Builder(body.batch().types());
     rows.forEach(row -> batch.add(body.batch(), row));
     return new Query(
@@ -107,7 +170,7 @@ public final class Blankings {
         table.hasIds(),
         batch.build().encode(),
         rows.stream().map(body::omittedBy).toList(),
-        kind);
+        kind, declared);
   }
 
   private static FurrowException refusal(TableSchema table, Loss loss) {
@@ -123,7 +186,7 @@ public final class Blankings {
                 table.name()));
   }
 
-  private static FurrowException refusalInBatch(TableSchema table, Loss loss) {
+  private static FurrowException refusalOfCorrection(TableSchema table, Loss loss) {
     List<String> names = loss.fields().stream().map(i -> table.fields().get(i).name()).toList();
     return FurrowException.refused(
         "the row for %s does not name '%s', so it would erase what is stored: rows are replaced whole. Send the values that are to stay, or null for those that are to go (for a file, --null-column %s)"
@@ -145,32 +208,42 @@ public final class Blankings {
     for (int row = 0; row < rows.size(); row++) {
       long time = rows.eventTime(row);
       RowVersion stored =
-          query.hasIds()
-              ? currentVersion(store, query.table(), rows, row, now)
+          query.hasIds() || query.declared().containsAll(query.omitted().get(row))
+              ? currentVersion(store, query, rows, row, now)
               : store.latest(query.table(), rows.entity(row), time, now);
       if (stored != null && isReplaced(stored, time, query.batch())) {
         List<Integer> lost =
-            query.omitted().get(row).stream().filter(field -> stored.value(field) != null).toList();
+            query.omitted().get(row).stream()
+                .filter(field -> stored.value(field) != null)
+                .filter(field -> stored.eventTime() == time || !query.declared().contains(field))
+                .toList();
         if (!lost.isEmpty()) {
-          return new Loss("entity " + rows.entity(row) + " at " + Times.format(time), lost);
+          return lossIn(rows, row, lost);
         }
       }
     }
     return new Loss("", List.of());
   }
 
+  private static Loss lossIn(RowBatch rows, int row, List<Integer> fields) {
+    return new Loss("entity " + rows.entity(row) + " at " + Times.format(rows.eventTime(row)), fields);
+  }
+
+  private static Object idOf(RowBatch rows, int row) {
+    return rows.hasTextId(row) ? rows.idText(row) : (Object) rows.numericId(row);
+  }
+
   private static @Nullable RowVersion currentVersion(
-      ShardStore store, int table, RowBatch rows, int row, Sight now) {
+      ShardStore store, Query query, RowBatch rows, int row, Sight now) {
     long time = rows.eventTime(row);
-    Object id = rows.hasTextId(row) ? rows.idText(row) : (Object) rows.numericId(row);
     List<RowVersion> found = new ArrayList<>();
     store.history(
-        table,
+        query.table(),
         rows.entity(row),
         new TimeRange(time, time + 1),
         now,
         stored -> {
-          if (stored.id().equals(id)
+          if ((!query.hasIds() || stored.id().equals(idOf(rows, row)))
               && stored.standing() == RowVersion.Standing.CURRENT
               && !stored.retraction()) {
             found.add(stored);

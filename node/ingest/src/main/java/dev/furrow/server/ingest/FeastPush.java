@@ -135,7 +135,7 @@ public final class FeastPush implements RouteGroup {
         () ->
             RowBodies.Rows.of(
                 reader,
-                catalog.omissible(table),
+                Blankings.ofPosts(catalog, table),
                 (json, check) ->
                     json.readAll(ColumnBodies.asRows(columns, MAX_PUSHED_ROWS), check)));
   }

@@ -150,7 +150,7 @@ public final class IngestRoutes implements RouteGroup {
         table,
         RowBodies.mostRows(request),
         reader,
-        () -> RowBodies.read(request, reader, timeline.catalog().omissible(table)));
+        () -> RowBodies.read(request, reader, Blankings.ofPosts(timeline.catalog(), table)));
   }
 
   /** A binary batch passes no reader. */
@@ -202,7 +202,7 @@ public final class IngestRoutes implements RouteGroup {
     if (rows.hasAvailableAt()) {
       throw RowChecks.inField(RowReader.AVAILABLE_AT, "belongs to imports only");
     }
-    blankings.refuse(table.schema(), body);
+    blankings.refuse(table, body);
     lateRetractions.refuse(table, rows);
     if (rows.size() > 0) {
       NamedFields.report(

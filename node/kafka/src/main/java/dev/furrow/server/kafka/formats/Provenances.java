@@ -125,7 +125,7 @@ public final class Provenances {
     Assignment assignment = decoder.assignment();
     Table table = assignment.table();
     Provenance record = judge(assignment, source, timestamp, row.eventTime(), form, readAt);
-    if (form == Form.ROW && record.isJudged() && decoder.leftOutPresumed()) {
+    if (form == Form.ROW && record.isJudged() && decoder.isPartial()) {
       record = record.partial();
     }
     if (table.kind() != Table.Kind.STORED_VIEW) {

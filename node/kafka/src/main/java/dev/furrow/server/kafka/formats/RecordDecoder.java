@@ -75,7 +75,7 @@ public final class RecordDecoder implements AutoCloseable {
   private final BitSet namedParts = new BitSet();
 
   /** The fields that only an upgrade made optional. */
-  private final int[] presumed;
+  private final int[] doubtedIfLeftOut;
 
   /** The one that gave the last row. */
   private RecordFormat last;
@@ -126,13 +126,8 @@ public final class RecordDecoder implements AutoCloseable {
     }
     tracer = new RejectTracer(assignment, scope -> new RecordFormat(assignment, scope, registry));
     last = whole;
-    presumed =
-        RollCall.positions(
-                schema,
-                assignment
-                    .table()
-                    .omissible(UnnamedFields.none(schema.id()), assignment.level())
-                    .presumed())
+    doubtedIfLeftOut =
+        RollCall.positions(schema, assignment.table().doubtedIfLeftOut(assignment.level()))
             .stream()
             .toArray();
   }
@@ -401,8 +396,8 @@ public final class RecordDecoder implements AutoCloseable {
     return whole.named();
   }
 
-  boolean leftOutPresumed() {
-    for (int field : presumed) {
+  boolean isPartial() {
+    for (int field : doubtedIfLeftOut) {
       if (!named().get(field)) {
         return true;
       }

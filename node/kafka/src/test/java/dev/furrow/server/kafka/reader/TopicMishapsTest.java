@@ -502,6 +502,22 @@ class TopicMishapsTest {
       defineSource("optional: [amount]," + lines);
     }
     node.presume("amount");
+    assertBlankingsAre("marked", lines);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"view,marked", "'',marked", "view,null", "'',0"})
+  void soIsOneThatBlanksAnyOptionalFieldUnlessItsTopicLeavesOutNulls(String kind, String value) {
+    String ofTopic = value.equals("marked") ? "" : "optional: [amount],";
+    if (kind.equals("view")) {
+      defineView("optional: [amount], ignore: [id],", ofTopic);
+    } else {
+      defineSource("optional: [amount],", ofTopic);
+    }
+    assertBlankingsAre(value, kind);
+  }
+
+  private void assertBlankingsAre(String value, String lines) {
     send(1, DAY_AGO, 5);
     catchUp();
     node.pass(Times.MINUTE);
@@ -511,7 +527,7 @@ class TopicMishapsTest {
     }
     catchUp();
     assertThat(LongStream.of(1, 2, 3).mapToObj(borrower -> amount(borrower, node.now())))
-        .containsExactly("marked", "marked", lines.equals("view") ? "null" : "0");
+        .containsExactly(value, value, lines.equals("view") ? "null" : "0");
     send(1, DAY_AGO, 6);
     catchUp();
     assertThat(amount(1, node.now())).isEqualTo("6");
