@@ -282,7 +282,7 @@ test("older decisions and an audit's subject keep their place", async ({ page })
     await api("/v1/models/credit_risk/score", { entity: "pager", durable: n === 50 });
   }
   await open(page, "decisions");
-  await page.getByLabel("Borrower").fill("pager");
+  await page.getByLabel("Borrower", { exact: true }).fill("pager");
   await page.getByRole("button", { name: "Search" }).click();
   await page.getByRole("button", { name: "Older" }).click();
   await card(page, "Older decisions").getByRole("link").first().click();
