@@ -234,6 +234,18 @@ public record Provenance(
         kind, topic, partition, epoch, place, writtenAt, key, clock, role, isInTurn, isPartial);
   }
 
+  /**
+   * As a record whose offset says nothing beside those that a reader gave, since its partition's
+   * offsets have been given out again. Nor does its timestamp decide in their place.
+   *
+   * @param log tells the records that were read between the same two such times from all others
+   */
+  public Provenance inLogOfItsOwn(int log) {
+    int other = (topic + 2 * (log + 1)) | 1;
+    return new Provenance(
+        kind, other, partition, epoch, offset, writtenAt, key, Clock.DOUBTED, role, false, isPartial);
+  }
+
   public Provenance partial() {
     return new Provenance(
         kind, topic, partition, epoch, offset, writtenAt, key, clock, role, isInTurn, true);

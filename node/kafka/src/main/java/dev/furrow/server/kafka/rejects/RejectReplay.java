@@ -1,5 +1,7 @@
 package dev.furrow.server.kafka.rejects;
 
+import dev.furrow.catalog.tables.Gap;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.shards.FeedKey;
@@ -216,6 +218,21 @@ public final class RejectReplay {
                 map -> Futures.await(shards.write(map.shardOf(row.entityHash()), notes))));
   }
 
+  /**
+   * A reader gives its records in turn, whatever their offsets, and a replay does not. A plain
+   * source compares no offsets.
+   */
+  private Provenance placed(Provenance record, Reject reject, Table table) {
+    List<Gap> forks =
+        timeline.catalog().history(table.id()).gaps().stream()
+            .filter(gap -> gap.cause() == Gap.Cause.TRUNCATION || gap.cause() == Gap.Cause.UNCHECKED)
+            .toList();
+    return forks.isEmpty() || !record.isJudged() || record.isOfPlainSource()
+        ? record
+        : record.inLogOfItsOwn(
+            (int) forks.stream().filter(gap -> gap.openedAt() < reject.firstFiledAt()).count());
+  }
+
   /** Gives the reject's fate unless {@code valid} goes on to store it. */
   private Fate decode(
       Table table,
@@ -248,6 +265,9 @@ public final class RejectReplay {
             reject.time(),
             Provenances.Form.of(row, decoder.saidDeleted()),
             reject.firstFiledAt());
+      }
+      if (row.provenance() instanceof Provenance record) {
+        row.provenance(placed(record, reject, table));
       }
       valid.add(reject, row);
       return Fate.CONFLICTING;

@@ -534,10 +534,9 @@ class TopicMishapsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @KnownBug(failsWith = "the corrected amount")
-  void aReplayKeepsTheLaterRecordOfAViewThoughALostLogLiesBetween(boolean isOlderRejected) {
-    defineView("");
+  @CsvSource({"false,''", "true,''", "false,'keyed_by_row: true,'", "true,'keyed_by_row: true,'"})
+  void aReplayKeepsTheLaterRecordOfAViewThoughALostLogLiesBetween(boolean isOlderRejected, String kafka) {
+    defineView(kafka);
     LongStream.range(2, 22).forEach(borrower -> send(borrower, DAY_AGO, 1));
     topic.send("1", row(1, DAY_AGO, 9000).replace("Z", isOlderRejected ? "" : "Z"), node.now());
     catchUp();
@@ -548,11 +547,14 @@ class TopicMishapsTest {
     LongStream.range(2, 22).forEach(borrower -> send(borrower, DAY_AGO, 1));
     catchUp();
     node.closeGaps();
+    assertThat(amount(1, node.now())).as("before the replay").isIn("90", "marked");
 
-    defineView("time_zone: UTC,", "");
-    var _ = node.replay();
+    defineView("time_zone: UTC,", kafka);
+    long conflicting = node.replay().conflicting();
 
-    assertThat(amount(1, node.now())).as("the corrected amount").isIn("90", "marked");
+    assertThat(conflicting).isEqualTo(isOlderRejected ? 1 : 0);
+    assertThat(amount(1, node.now())).as("the corrected amount").isEqualTo(isOlderRejected ? "marked" : "90");
+    assertThat(node.values(List.of("shown@v1:amount"), 1, node.now(), node.now()).boxed(0)).isEqualTo(90L);
   }
 
   @Test
