@@ -138,7 +138,9 @@ public final class Blankings {
       Function<List<Integer>, Query> about = rows -> query(table, body, rows, batch, declared);
       for (Loss loss : Rerouting.call(timeline, map -> ask(call, map, body.batch(), round, about))) {
         if (!loss.fields().isEmpty()) {
-          throw batch == null && Collections.disjoint(loss.fields(), declared)
+          // Calling a field optional now lets only a view's later row leave it out.
+          boolean definitionHelps = !table.hasIds() || !watchesAll(timeline.catalog());
+          throw batch == null && definitionHelps && Collections.disjoint(loss.fields(), declared)
               ? refusal(table, loss)
               : refusalOfCorrection(table, loss);
         }

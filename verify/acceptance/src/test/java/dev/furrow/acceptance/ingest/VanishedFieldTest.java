@@ -149,13 +149,13 @@ class VanishedFieldTest {
       List<Body> bodies =
           List.of(
               Accounts.lines("[" + event(0) + "," + dropped(event(1)) + "]"),
-              Body.json(Map.of("borrower", 0, "id", 0, "at", Times.format(hourAgo))),
+              Body.json(Map.of("borrower", 0, "id", 7, "at", Times.format(hourAgo))),
               Body.rows(new RowBatch.Builder(List.of()).add(bare).build()),
               Body.rows(ofNull, List.of(0)),
               new Body(RowBatch.MEDIA_TYPE + "; left_out=0", ofNull.encode()));
       Load patch = accounts.client.begin(LoadRequest.patch(accounts.name));
       Map<String, Object> columns =
-          Map.of("borrower", List.of(0), "id", List.of(0), "at", List.of(Times.format(hourAgo)));
+          Map.of("borrower", List.of(0), "id", List.of(7), "at", List.of(Times.format(hourAgo)));
       Map<String, Object> push = Map.of("push_source_name", accounts.name, "df", columns);
 
       for (Body body : bodies) {

@@ -534,8 +534,19 @@ class TopicMishapsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false,''", "true,''", "false,'keyed_by_row: true,'", "true,'keyed_by_row: true,'"})
-  void aReplayKeepsTheLaterRecordOfAViewThoughALostLogLiesBetween(boolean isOlderRejected, String kafka) {
+  @ValueSource(booleans = {false, true})
+  void aReplayKeepsTheLaterRecordOfAViewThoughALostLogLiesBetween(boolean isOlderRejected) {
+    replayAcrossALostLog(isOlderRejected, "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Flattened
+  void soItDoesWhereKeysNameRows(boolean isOlderRejected) {
+    replayAcrossALostLog(isOlderRejected, "keyed_by_row: true,");
+  }
+
+  private void replayAcrossALostLog(boolean isOlderRejected, String kafka) {
     defineView(kafka);
     LongStream.range(2, 22).forEach(borrower -> send(borrower, DAY_AGO, 1));
     topic.send("1", row(1, DAY_AGO, 9000).replace("Z", isOlderRejected ? "" : "Z"), node.now());
