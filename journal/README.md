@@ -752,3 +752,4 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [2223](bugs/2223-sparks-old-calendar.md) | Very old dates that Spark wrote in its `LEGACY` mode were read some days off |
 | [2224](bugs/2224-nine-faults-of-the-console.md) | The console showed a wrong formula, and all well while a batch table stopped scores |
 | [2225](bugs/2225-replay-across-a-truncation.md) | A view's replayed reject undid a later correction across a broker's truncation |
+| [2226](bugs/2226-last-disk-stops-at-any-model.md) | The last disk stopped at any lost split, model or gate result |

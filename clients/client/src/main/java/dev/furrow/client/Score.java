@@ -12,7 +12,8 @@ import tools.jackson.databind.JsonNode;
  * @param score null for an external model
  * @param asOf the instant that replays this answer
  * @param degraded whether the answer accepted more lag than the default allows
- * @param unknownEntity whether no table had a row of one of the request's keys, which may be a mistake
+ * @param unknownEntity whether no table had a row of one of the request's keys, which may be a
+ *     mistake
  * @param features an object of values by name, if they were asked for
  * @param reasons the adverse ones, largest first, if they were asked for
  */

@@ -44,7 +44,9 @@ final class HybridCalendar {
             span ->
                 "WHEN %s < %d THEN %s"
                     .formatted(
-                        micros, span.getKey(), ofMicros.formatted(micros + " + " + span.getValue())))
+                        micros,
+                        span.getKey(),
+                        ofMicros.formatted(micros + " + " + span.getValue())))
         .collect(
             Collectors.joining(
                 " ",
@@ -55,7 +57,8 @@ final class HybridCalendar {
   /** The shift changes after each leap day that only one calendar has, and with the offset. */
   private static NavigableMap<Long, Long> shiftsByEnd(ZoneId zone) {
     Stream<LocalDateTime> leapDays =
-        IntStream.rangeClosed(1, 15).mapToObj(century -> LocalDateTime.of(100 * century, 3, 1, 0, 0));
+        IntStream.rangeClosed(1, 15)
+            .mapToObj(century -> LocalDateTime.of(100 * century, 3, 1, 0, 0));
     Stream<LocalDateTime> offsets =
         zone.getRules().getTransitions().stream()
             .filter(change -> change.getInstant().isBefore(END))

@@ -1,12 +1,12 @@
 package dev.furrow.files;
 
-import java.time.DateTimeException;
-import java.time.ZoneId;
 import static java.util.stream.Collectors.joining;
 
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Json;
 import dev.furrow.core.rows.Cell;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -109,7 +109,8 @@ final class ParquetSource {
   private static String replacing(String relation, List<String> columns) {
     return columns.isEmpty()
         ? relation
-        : columns.stream().collect(joining(", ", "(SELECT * REPLACE (", ") FROM " + relation + ")"));
+        : columns.stream()
+            .collect(joining(", ", "(SELECT * REPLACE (", ") FROM " + relation + ")"));
   }
 
   /** The columns that Spark would read by its {@link HybridCalendar}, as the footer tells. */
@@ -119,7 +120,8 @@ final class ParquetSource {
       return List.of();
     }
     boolean areDatesOld =
-        version.getFirst().matches("[12]\\..*") || !notes("org.apache.spark.legacyDateTime").isEmpty();
+        version.getFirst().matches("[12]\\..*")
+            || !notes("org.apache.spark.legacyDateTime").isEmpty();
     boolean isInt96Old =
         version.getFirst().matches("([12]|3\\.0)\\..*")
             || !notes("org.apache.spark.legacyINT96").isEmpty();
@@ -145,7 +147,8 @@ final class ParquetSource {
       return ZoneId.of(name, ZoneId.SHORT_IDS);
     } catch (DateTimeException _) {
       throw FurrowException.badInput(
-          "the file's footer says that Spark wrote it in the unknown zone '%.100s'".formatted(name));
+          "the file's footer says that Spark wrote it in the unknown zone '%.100s'"
+              .formatted(name));
     }
   }
 

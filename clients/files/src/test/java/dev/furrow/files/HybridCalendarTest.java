@@ -39,7 +39,8 @@ class HybridCalendarTest {
     "writer, 2.4.8, 1000-01-06T00:00:00Z"
   })
   void aDateIsOldOnlyIfTheFooterSaysSo(String key, String value, Instant meant) throws Exception {
-    assertThat(read("DATE '1000-01-06'", "'%s': '%s'".formatted(key, value))).containsExactly(meant);
+    assertThat(read("DATE '1000-01-06'", "'%s': '%s'".formatted(key, value)))
+        .containsExactly(meant);
   }
 
   private List<Instant> read(String value, String notes) throws Exception {

@@ -1,18 +1,17 @@
 package dev.furrow.backup;
 
-import org.jspecify.annotations.Nullable;
-import dev.furrow.core.Times;
-import java.util.HashSet;
-import java.util.Set;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Restores;
 import dev.furrow.catalog.access.AuditEntry;
 import dev.furrow.core.TimeRange;
-import java.util.ArrayList;
+import dev.furrow.core.Times;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A recovery goes back to an older disk, so the history that the archive had until then ends there.

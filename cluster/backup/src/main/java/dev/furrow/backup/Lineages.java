@@ -77,7 +77,9 @@ final class Lineages {
     BackupObjects objects = new BackupObjects(store, cluster);
     return objects.abandoned().stream()
         .filter(history -> history.since() == recovery)
-        .map(history -> DeadEnds.of(unlessLost(() -> Lineage.ofAbandoned(objects, history).newest())))
+        .map(
+            history ->
+                DeadEnds.of(unlessLost(() -> Lineage.ofAbandoned(objects, history).newest())))
         .reduce(DeadEnds.NONE, DeadEnds::and);
   }
 

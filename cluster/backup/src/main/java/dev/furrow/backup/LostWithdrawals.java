@@ -4,7 +4,6 @@ import dev.furrow.archive.ObjectStore;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.Change;
 import dev.furrow.core.FurrowException;
-import dev.furrow.core.Times;
 import dev.furrow.registry.CarriedTimes;
 import dev.furrow.registry.Command;
 import dev.furrow.registry.LastingChanges;

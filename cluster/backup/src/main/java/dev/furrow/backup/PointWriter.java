@@ -1,12 +1,12 @@
 package dev.furrow.backup;
 
-import dev.furrow.core.TimeRange;
 import dev.furrow.archive.ObjectStore;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Json;
 import dev.furrow.core.ShardMap;
+import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.registry.RegistryNews;
 import dev.furrow.replication.AcceptedLog;
@@ -137,7 +137,8 @@ public final class PointWriter {
     long newest = found.head.time();
     List<TimeRange> lost = cluster.newsAfter(newest, false).catalog().cluster().lost();
     if (!lost.equals(heeded)
-        && AbandonedHistory.find(found, lost.getLast(), () -> cluster.newsAfter(newest, false).time())
+        && AbandonedHistory.find(
+                found, lost.getLast(), () -> cluster.newsAfter(newest, false).time())
             instanceof AbandonedHistory abandoned) {
       LOG.warn(
           "The recovery left restore points behind that are dated up to {}. They are set aside",
@@ -190,7 +191,9 @@ public final class PointWriter {
     if (news.time() <= after) {
       writing = !resumes;
       if (news.time() < after) {
-        report("the archive's newest point is of %s, which is yet to come".formatted(Times.format(after)));
+        report(
+            "the archive's newest point is of %s, which is yet to come"
+                .formatted(Times.format(after)));
       }
       return false;
     }

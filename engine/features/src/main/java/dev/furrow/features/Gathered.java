@@ -1,6 +1,5 @@
 package dev.furrow.features;
 
-import java.util.stream.Stream;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
@@ -12,6 +11,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,13 @@
 package dev.furrow.catalog.definitions;
 
-import java.math.BigDecimal;
-import dev.furrow.core.Durations;
-import java.util.Objects;
 import static java.util.stream.Collectors.joining;
+
+import dev.furrow.core.Durations;
 import dev.furrow.core.rows.TableSchema;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,10 @@ public record Aggregate(
   public String formula() {
     String share = p == null ? null : BigDecimal.valueOf(p).stripTrailingZeros().toPlainString();
     String arguments =
-        Stream.of(of, share, n).filter(Objects::nonNull).map(String::valueOf).collect(joining(", "));
+        Stream.of(of, share, n)
+            .filter(Objects::nonNull)
+            .map(String::valueOf)
+            .collect(joining(", "));
     return Stream.of(
             agg.spelling() + "(" + arguments + ")",
             newest == null ? null : "of the newest " + newest,

@@ -46,7 +46,8 @@ public record WindowLength(Kind kind, long micros) {
     return switch (kind) {
       case SLIDING -> toString();
       case THIS_MONTH -> "this month so far";
-      case WHOLE_MONTHS -> months == 1 ? "the last whole month" : "the last " + months + " whole months";
+      case WHOLE_MONTHS ->
+          months == 1 ? "the last whole month" : "the last " + months + " whole months";
     };
   }
 

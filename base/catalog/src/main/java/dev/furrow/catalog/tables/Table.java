@@ -183,7 +183,9 @@ public record Table(
    */
   public List<String> doubtedIfLeftOut(Level level) {
     List<String> vouchedFor = kafka() instanceof KafkaSettings topic ? topic.optional() : List.of();
-    return !level.isAtLeast(Level.V0_7) || isMirror() || vouchedFor.contains(TableSchema.EVERY_FIELD)
+    return !level.isAtLeast(Level.V0_7)
+            || isMirror()
+            || vouchedFor.contains(TableSchema.EVERY_FIELD)
         ? omissible(UnnamedFields.none(id()), level).presumed()
         : optionalFields().stream().filter(name -> !vouchedFor.contains(name)).toList();
   }

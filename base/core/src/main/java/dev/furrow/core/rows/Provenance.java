@@ -243,7 +243,17 @@ public record Provenance(
   public Provenance inLogOfItsOwn(int log) {
     int other = (topic + 2 * (log + 1)) | 1;
     return new Provenance(
-        kind, other, partition, epoch, offset, writtenAt, key, Clock.DOUBTED, role, false, isPartial);
+        kind,
+        other,
+        partition,
+        epoch,
+        offset,
+        writtenAt,
+        key,
+        Clock.DOUBTED,
+        role,
+        false,
+        isPartial);
   }
 
   public Provenance partial() {

@@ -1,12 +1,13 @@
 package dev.furrow.replication.node;
 
 import dev.furrow.catalog.Catalog;
-import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.Salvage;
 import dev.furrow.catalog.shards.ShardPlacement;
+import dev.furrow.catalog.shards.Splits;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.DataPlace;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.Futures;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.TimeRange;
@@ -22,10 +23,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +53,8 @@ public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implemen
         List<Load> partial = loadsSealedAfter(wholeThrough, kept.catalog(), logged);
         if (copies.size() == kept.catalog().placements().size()
             && (wholeThrough == Times.NEVER
-                || (isNeeded(kept.catalog(), proved) && isSafe(kept.catalog(), logged, partial)))) {
+                || (isNeeded(kept.catalog(), proved)
+                    && isSafe(kept.catalog(), logged, partial, lacking(kept, copies))))) {
           return new Salvage(
               kept.catalog().encode(),
               copies,
@@ -68,10 +72,15 @@ public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implemen
 
   /** By when the disk has every shard's rows: for ever, if it has all that the catalog rests on. */
   private static long wholeThrough(FedCatalog.Version kept, List<Salvage.Copy> copies) {
-    return copies.stream()
-        .filter(copy -> copy.timed() < kept.positions().getOrDefault(copy.shard(), Long.MAX_VALUE))
+    return lacking(kept, copies).stream()
         .mapToLong(Salvage.Copy::time)
         .reduce(Times.NEVER, Math::min);
+  }
+
+  private static List<Salvage.Copy> lacking(FedCatalog.Version kept, List<Salvage.Copy> copies) {
+    return copies.stream()
+        .filter(copy -> copy.timed() < kept.positions().getOrDefault(copy.shard(), Long.MAX_VALUE))
+        .toList();
   }
 
   /** The standing loads whose publication the log lacks, and that took rows after a time. */
@@ -94,31 +103,46 @@ public record LastDisk(Path dataFolder, ShardHost host, FedCatalog fed) implemen
   }
 
   /**
-   * Whether a shard's missing rows are just lost, under the recovery's gap. No change since the log
-   * may rest on them, but for a load that can be reverted, since no purge has passed it.
+   * Whether some shards' missing rows are just lost, under the recovery's gap. No change since the
+   * log may rest on them, but for a load that can be reverted, since no purge has passed it. A
+   * model's file or a baseline may go too: it is read by its digest, and can be stored again.
    */
-  private static boolean isSafe(Catalog kept, Catalog logged, List<Load> partial) {
+  private static boolean isSafe(
+      Catalog kept, Catalog logged, List<Load> partial, List<Salvage.Copy> lacking) {
     long purged = kept.purges().latest().lastInstantIn(kept);
+    Set<String> newPages = annexPagesOf(kept);
+    newPages.removeAll(annexPagesOf(logged));
+    Set<Integer> withNewPages =
+        newPages.stream()
+            .map(page -> kept.shardMap().shardOf(EntityKey.of(page)))
+            .collect(Collectors.toSet());
     return partial.stream().allMatch(load -> load.state().publishedAt() > purged)
-        && restingOnRows(logged).containsAll(restingOnRows(kept));
+        && lacking.stream()
+            .map(Salvage.Copy::shard)
+            .noneMatch(shard -> withNewPages.contains(shard) || wasSplitSince(logged, kept, shard));
   }
 
-  private static Set<Change> restingOnRows(Catalog catalog) {
-    return catalog.asChanges().stream()
-        .filter(
-            change ->
-                switch (change) {
-                  case Change.PutLoad(var load) -> load.annex() != null;
-                  // Artifacts, baselines and the annex are rows too.
-                  case Change.PutSplits _,
-                      Change.AddModelVersion _,
-                      Change.PutBaseline _,
-                      Change.AddGateResult _,
-                      Change.AnnexAudit _ ->
-                      true;
-                  default -> false;
-                })
-        .collect(Collectors.toSet());
+  /** Whether a split has come further for the shard or for its parent. */
+  private static boolean wasSplitSince(Catalog logged, Catalog kept, int shard) {
+    return IntStream.of(shard, kept.shardMap().parentOf(shard))
+        .anyMatch(one -> stepsOf(one, kept.splits()) != stepsOf(one, logged.splits()));
+  }
+
+  private static long stepsOf(int shard, Splits splits) {
+    return IntStream.of(splits.begun(), splits.done(), splits.retired())
+        .filter(reached -> shard < reached)
+        .count();
+  }
+
+  /** Their records have left the catalog, and are rows. */
+  private static Set<String> annexPagesOf(Catalog catalog) {
+    Set<String> pages = new HashSet<>();
+    catalog.auditLog().pages().forEach(page -> pages.add(page.digest()));
+    catalog.loads().forEach(load -> Stream.ofNullable(load.annex()).forEach(pages::add));
+    catalog.models().stream()
+        .flatMap(model -> model.results().stream())
+        .forEach(result -> Stream.ofNullable(result.annex()).forEach(pages::add));
+    return pages;
   }
 
   /** The first instant that no store has passed. */

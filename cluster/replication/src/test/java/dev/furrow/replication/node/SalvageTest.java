@@ -3,6 +3,9 @@ package dev.furrow.replication.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.furrow.catalog.parse.DefinitionParser;
+import dev.furrow.catalog.parse.ModelParser;
+import dev.furrow.catalog.parse.SourceFile;
 import dev.furrow.catalog.tables.Load;
 import dev.furrow.catalog.tables.LoadReport;
 import dev.furrow.core.DataPlace;
@@ -227,9 +230,49 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug(failsWith = "a is stopping")
   void soItDoesIfThatCatalogOrderedASplit() throws IOException {
     goOnAfterFlushingUnder(() -> cluster.commit(new Command.SplitShards(4)));
+  }
+
+  @Test
+  void orHasAModelAndItsResult() throws IOException {
+    goOnAfterFlushingUnder(this::registerAndReviewAModel);
+
+    assertThat(cluster.catalog().model("risk").results()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(failsWith = "a is stopping")
+  void orHasSplitTheShardThatLacksRows() throws IOException {
+    goOnAfterFlushingUnder(
+        () ->
+            Stream.of(
+                    new Command.SplitShards(3),
+                    new Command.BeginSplit(0),
+                    new Command.CommitSplit(0))
+                .forEach(cluster::commit));
+  }
+
+  private void registerAndReviewAModel() {
+    String definitions =
+        """
+        views: [{name: v, version: 1, team: t, source: events, features: {n: {agg: count, window: 1d}}}]
+        gates: [{model: risk, team: t, checks: {recorded: [review]}}]
+        """;
+    String model = "{name: risk, team: t, features: ['v@v1:n'], model: {kind: external}}";
+    cluster
+        .commit(
+            new Command.Apply(
+                DefinitionParser.parse(List.of(new SourceFile("d.yaml", definitions))), null))
+        .result(Result.Applied.class);
+    cluster
+        .commit(
+            new Command.RegisterModel(
+                ModelParser.parse(new SourceFile("m.yaml", model), null, cluster.catalog())))
+        .result(Result.Registered.class);
+    cluster
+        .commit(new Command.RecordResult("risk", 1, "review", true, ""))
+        .result(Result.Recorded.class);
   }
 
   private void publishAPatch() {

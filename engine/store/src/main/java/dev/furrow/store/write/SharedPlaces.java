@@ -1,11 +1,11 @@
 package dev.furrow.store.write;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.RowBatch;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 
 /** Finds the rows of one write that share an entity and a time, and may so be rivals. */

@@ -1,22 +1,18 @@
 package dev.furrow.server.ingest;
 
-import java.util.function.Function;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import dev.furrow.core.rows.RollCall;
-import dev.furrow.core.EntityKey;
-import dev.furrow.core.Level;
-import dev.furrow.catalog.tables.Table;
-import dev.furrow.catalog.Catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.furrow.catalog.Catalog;
+import dev.furrow.catalog.tables.Table;
+import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Level;
 import dev.furrow.core.LoadState;
 import dev.furrow.core.ShardMap;
 import dev.furrow.core.TimeRange;
 import dev.furrow.core.Times;
 import dev.furrow.core.rows.Omissible;
+import dev.furrow.core.rows.RollCall;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.TableSchema;
 import dev.furrow.server.node.Rerouting;
@@ -29,9 +25,13 @@ import dev.furrow.store.Sight;
 import dev.furrow.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +109,8 @@ public final class Blankings {
     Map<Identity, Integer> lastRows = HashMap.newHashMap(rows.size());
     for (int row = 0; row < rows.size(); row++) {
       var own =
-          new Identity(rows.entity(row), rows.eventTime(row), table.hasIds() ? idOf(rows, row) : null);
+          new Identity(
+              rows.entity(row), rows.eventTime(row), table.hasIds() ? idOf(rows, row) : null);
       if (lastRows.put(own, row) instanceof Integer earlier && !rows.isRetraction(earlier)) {
         List<Integer> lost =
             body.omittedBy(row).stream()
@@ -128,7 +129,10 @@ public final class Blankings {
   }
 
   private void refuse(
-      TableSchema table, RowBodies.Rows body, LoadState.@Nullable Kind batch, List<Integer> declared) {
+      TableSchema table,
+      RowBodies.Rows body,
+      LoadState.@Nullable Kind batch,
+      List<Integer> declared) {
     BitSet lacking = new BitSet();
     body.leftOut(batch).forEach(field -> lacking.or(body.omitted().get(field)));
     ShardCall<Query, Loss> call = lacking.cardinality() < ROWS_PER_ROUND ? amongFew : amongMany;
@@ -136,7 +140,8 @@ public final class Blankings {
       List<Integer> round = lacking.stream().limit(ROWS_PER_ROUND).boxed().toList();
       round.forEach(lacking::clear);
       Function<List<Integer>, Query> about = rows -> query(table, body, rows, batch, declared);
-      for (Loss loss : Rerouting.call(timeline, map -> ask(call, map, body.batch(), round, about))) {
+      for (Loss loss :
+          Rerouting.call(timeline, map -> ask(call, map, body.batch(), round, about))) {
         if (!loss.fields().isEmpty()) {
           // Calling a field optional now lets only a view's later row leave it out.
           boolean definitionHelps = !table.hasIds() || !watchesAll(timeline.catalog());
@@ -157,14 +162,16 @@ public final class Blankings {
     List<CompletableFuture<Loss>> answers = new ArrayList<>();
     round.stream()
         .collect(Collectors.groupingBy(row -> map.shardOf(all.entityHash(row))))
-        .forEach(
-            (shard, rows) ->
-                answers.add(call.on(shard, timeline.time(), about.apply(rows))));
+        .forEach((shard, rows) -> answers.add(call.on(shard, timeline.time(), about.apply(rows))));
     return Futures.awaitAll(answers);
   }
 
   private static Query query(
-      TableSchema table, RowBodies.Rows body, List<Integer> rows, LoadState.@Nullable Kind kind, List<Integer> declared) {
+      TableSchema table,
+      RowBodies.Rows body,
+      List<Integer> rows,
+      LoadState.@Nullable Kind kind,
+      List<Integer> declared) {
     RowBatch.Builder batch = new RowBatch.Builder(body.batch().types());
     rows.forEach(row -> batch.add(body.batch(), row));
     return new Query(
@@ -172,7 +179,8 @@ public final class Blankings {
         table.hasIds(),
         batch.build().encode(),
         rows.stream().map(body::omittedBy).toList(),
-        kind, declared);
+        kind,
+        declared);
   }
 
   private static FurrowException refusal(TableSchema table, Loss loss) {
@@ -228,7 +236,8 @@ public final class Blankings {
   }
 
   private static Loss lossIn(RowBatch rows, int row, List<Integer> fields) {
-    return new Loss("entity " + rows.entity(row) + " at " + Times.format(rows.eventTime(row)), fields);
+    return new Loss(
+        "entity " + rows.entity(row) + " at " + Times.format(rows.eventTime(row)), fields);
   }
 
   private static Object idOf(RowBatch rows, int row) {

@@ -180,12 +180,22 @@ final class SetScorer {
               .at(set.eventTime(), set.asOf(), catalog);
       boolean degraded = values.isDegraded() || Staleness.degrades(lag.micros(), lag.late());
       boolean unknownOther = !others.values().unknownTypes(plan).isEmpty();
-      judge(values, Staleness.isTooStale(lag.micros(), toleratedLag), degraded, unknown, unknownOther)
+      judge(
+              values,
+              Staleness.isTooStale(lag.micros(), toleratedLag),
+              degraded,
+              unknown,
+              unknownOther)
           .writeTo(out);
     }
 
     /** What is wrong with one key must not cost millions of others their scores. */
-    private ScoredRow judge(Values values, boolean stale, boolean degraded, boolean unknownSubject, boolean unknownOther) {
+    private ScoredRow judge(
+        Values values,
+        boolean stale,
+        boolean degraded,
+        boolean unknownSubject,
+        boolean unknownOther) {
       boolean unknown = unknownSubject || unknownOther;
       String refusal = "no table has the key, and the model has `unknown_entity: refuse`";
       if (!(unknownSubject && refusesUnknown)) {

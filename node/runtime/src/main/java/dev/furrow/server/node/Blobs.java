@@ -92,7 +92,9 @@ public final class Blobs {
     byte[] file = Futures.await(fetch.on(EntityKey.of(digest), time, digest.getBytes(UTF_8)));
     if (!Sha256.hex(file).equals(digest)) {
       throw new FurrowException(
-          ErrorCode.INTERNAL, kind + " " + digest + " does not match its digest");
+          ErrorCode.INTERNAL,
+          "%s %s does not match its digest. If a recovery lost it, register the model or run its gate again"
+              .formatted(kind, digest));
     }
     return file;
   }

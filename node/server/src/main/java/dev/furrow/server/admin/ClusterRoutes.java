@@ -200,7 +200,9 @@ public final class ClusterRoutes implements RouteGroup {
         time,
         ahead == 0 ? null : ClockHistory.describe(ahead),
         Seats.problem(
-            seated, reports::containsKey, name -> reports.get(name) instanceof Report report && report.fillsItsSeat()),
+            seated,
+            reports::containsKey,
+            name -> reports.get(name) instanceof Report report && report.fillsItsSeat()),
         catalog.restores().problemAt(time),
         reports.values().stream()
             .map(Report::restorePoint)

@@ -1,6 +1,5 @@
 package dev.furrow.server.admin;
 
-import dev.furrow.catalog.definitions.AggregatedView;
 import static dev.furrow.server.http.Bodies.required;
 
 import dev.furrow.catalog.Catalog;
@@ -9,6 +8,7 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Role;
 import dev.furrow.catalog.access.SignOn;
 import dev.furrow.catalog.access.SignOnDefinition;
+import dev.furrow.catalog.definitions.AggregatedView;
 import dev.furrow.catalog.definitions.Annotation;
 import dev.furrow.catalog.definitions.Definitions;
 import dev.furrow.catalog.definitions.KafkaSettings;
@@ -243,7 +243,9 @@ public final class DefinitionRoutes implements RouteGroup {
     Map<String, String> formulas = new TreeMap<>();
     for (View view : catalog.views()) {
       if (view.definition() instanceof AggregatedView aggregated) {
-        aggregated.features().forEach(one -> formulas.put(view.id() + ":" + one.name(), one.formula()));
+        aggregated
+            .features()
+            .forEach(one -> formulas.put(view.id() + ":" + one.name(), one.formula()));
       }
     }
     return formulas;

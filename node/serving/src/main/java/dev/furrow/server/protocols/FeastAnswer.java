@@ -145,7 +145,9 @@ final class FeastAnswer {
                   row ->
                       !values.get(row).isNull()
                           ? "PRESENT"
-                          : unknownTypes(scores.get(row), keys).contains(keys.getFirst()) ? "NOT_FOUND" : "NULL_VALUE")
+                          : unknownTypes(scores.get(row), keys).contains(keys.getFirst())
+                              ? "NOT_FOUND"
+                              : "NULL_VALUE")
               .toList();
       answer.add(label, new Column(values, statuses, times));
     }

@@ -1,6 +1,5 @@
 package dev.furrow.server.serving;
 
-import java.util.stream.Stream;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
 import dev.furrow.catalog.access.Restrictions;
@@ -32,6 +31,7 @@ import dev.furrow.timeline.Timeline;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One question put to one model version at one instant. */
@@ -198,7 +198,8 @@ public record Assessment(
             : degraded ? Decision.Outcome.DEGRADED : Decision.Outcome.ANSWERED;
     List<String> unknownTypes = others.values().unknownTypes(model.plan());
     if (!known && !unknownTypes.isEmpty()) {
-      unknownTypes = Stream.concat(Stream.ofNullable(model.plan().subject()), unknownTypes.stream()).toList();
+      unknownTypes =
+          Stream.concat(Stream.ofNullable(model.plan().subject()), unknownTypes.stream()).toList();
     }
     Decision decision =
         question.answered(
@@ -211,7 +212,9 @@ public record Assessment(
             lag / Times.MILLISECOND,
             !known || !unknownTypes.isEmpty());
     return new Answer(
-        decision, ScoreWriter.write(question, decision, degraded, unknownTypes, model, values), grant);
+        decision,
+        ScoreWriter.write(question, decision, degraded, unknownTypes, model, values),
+        grant);
   }
 
   private List<ReasonCode> reasons(Evaluator evaluator, Values values, @Nullable Double score) {

@@ -1,6 +1,5 @@
 package dev.furrow.server.serving;
 
-import dev.furrow.features.Plan;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.models.Staleness;
@@ -12,6 +11,7 @@ import dev.furrow.core.Level;
 import dev.furrow.features.Evaluator;
 import dev.furrow.features.Gathered;
 import dev.furrow.features.Inputs;
+import dev.furrow.features.Plan;
 import dev.furrow.features.PlanPart;
 import dev.furrow.features.Sweep;
 import dev.furrow.features.Values;

@@ -65,7 +65,12 @@ final class ScoreWriter {
   }
 
   static byte[] write(
-      Question question, Decision decision, boolean degraded, List<String> unknownTypes, LoadedModel model, Values values) {
+      Question question,
+      Decision decision,
+      boolean degraded,
+      List<String> unknownTypes,
+      LoadedModel model,
+      Values values) {
     ThreadLocal<ScoreWriter> own = asksForCbor(question.accept()) ? FOR_CBOR : FOR_JSON;
     byte[] answer = null;
     try {
@@ -79,7 +84,12 @@ final class ScoreWriter {
   }
 
   private byte[] writeObject(
-      Question question, Decision decision, boolean degraded, List<String> unknownTypes, LoadedModel model, Values values) {
+      Question question,
+      Decision decision,
+      boolean degraded,
+      List<String> unknownTypes,
+      LoadedModel model,
+      Values values) {
     bytes.reset();
     out.writeStartObject();
     writeDecision(decision, degraded);

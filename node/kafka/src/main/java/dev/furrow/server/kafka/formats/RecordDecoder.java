@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import dev.furrow.catalog.definitions.KafkaSettings;
 import dev.furrow.catalog.definitions.StreamSettings;
 import dev.furrow.catalog.tables.Table;
-import dev.furrow.catalog.tables.UnnamedFields;
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
@@ -127,8 +126,7 @@ public final class RecordDecoder implements AutoCloseable {
     tracer = new RejectTracer(assignment, scope -> new RecordFormat(assignment, scope, registry));
     last = whole;
     doubtedIfLeftOut =
-        RollCall.positions(schema, assignment.table().doubtedIfLeftOut(assignment.level()))
-            .stream()
+        RollCall.positions(schema, assignment.table().doubtedIfLeftOut(assignment.level())).stream()
             .toArray();
   }
 

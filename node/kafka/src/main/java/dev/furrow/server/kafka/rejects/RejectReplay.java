@@ -1,11 +1,10 @@
 package dev.furrow.server.kafka.rejects;
 
-import dev.furrow.catalog.tables.Gap;
-import dev.furrow.core.rows.Provenance;
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.KeyFields;
 import dev.furrow.catalog.shards.FeedKey;
 import dev.furrow.catalog.shards.Partitions;
+import dev.furrow.catalog.tables.Gap;
 import dev.furrow.catalog.tables.Table;
 import dev.furrow.core.Erasure;
 import dev.furrow.core.ErrorCode;
@@ -15,6 +14,7 @@ import dev.furrow.core.LoadState;
 import dev.furrow.core.Micros;
 import dev.furrow.core.rows.ChangeStamp;
 import dev.furrow.core.rows.NulledOnArrival;
+import dev.furrow.core.rows.Provenance;
 import dev.furrow.core.rows.Row;
 import dev.furrow.core.rows.RowBatch;
 import dev.furrow.core.rows.ShardWrite;
@@ -225,7 +225,8 @@ public final class RejectReplay {
   private Provenance placed(Provenance record, Reject reject, Table table) {
     List<Gap> forks =
         timeline.catalog().history(table.id()).gaps().stream()
-            .filter(gap -> gap.cause() == Gap.Cause.TRUNCATION || gap.cause() == Gap.Cause.UNCHECKED)
+            .filter(
+                gap -> gap.cause() == Gap.Cause.TRUNCATION || gap.cause() == Gap.Cause.UNCHECKED)
             .toList();
     return forks.isEmpty() || !record.isJudged() || record.isOfPlainSource()
         ? record

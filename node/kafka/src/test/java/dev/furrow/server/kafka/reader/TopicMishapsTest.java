@@ -564,8 +564,11 @@ class TopicMishapsTest {
     long conflicting = node.replay().conflicting();
 
     assertThat(conflicting).isEqualTo(isOlderRejected ? 1 : 0);
-    assertThat(amount(1, node.now())).as("the corrected amount").isEqualTo(isOlderRejected ? "marked" : "90");
-    assertThat(node.values(List.of("shown@v1:amount"), 1, node.now(), node.now()).boxed(0)).isEqualTo(90L);
+    assertThat(amount(1, node.now()))
+        .as("the corrected amount")
+        .isEqualTo(isOlderRejected ? "marked" : "90");
+    assertThat(node.values(List.of("shown@v1:amount"), 1, node.now(), node.now()).boxed(0))
+        .isEqualTo(90L);
   }
 
   @Test
