@@ -80,7 +80,7 @@ public final class CacheFiller {
       long owner = view.edition.owner();
       if (!filled.containsKey(owner)
           && view.table.archivedRuns().stream().noneMatch(newestParts(view))
-          && leastBytesOf(view) < room) {
+          && bytesOf(view) < room) {
         long taken = fill(view, room);
         filled.put(owner, taken);
         room -= taken;
@@ -94,17 +94,21 @@ public final class CacheFiller {
   }
 
   /** Roughly. A sliver of a large view would only push out rows that are wanted. */
-  private static long leastBytesOf(View view) {
+  private static long bytesOf(View view) {
     return Stream.of(view.table.parts())
         .filter(newestParts(view))
-        .mapToLong(part -> entitiesIn(part) * part.width())
+        .mapToLong(CacheFiller::bytesOfOneRowEach)
         .sum();
   }
 
-  private static long entitiesIn(Part part) {
+  /** A row takes about as much in the cache as in a file, or else half a word for each column. */
+  private static long bytesOfOneRowEach(Part part) {
     return part instanceof Run run
-        ? run.files().stream().mapToLong(file -> file.info().entities()).sum()
-        : part.rows();
+        ? run.files().stream()
+            .map(SegmentFile::info)
+            .mapToLong(file -> file.bytes() / Math.max(1, file.rows()) * file.entities())
+            .sum()
+        : part.rows() * part.width() * Integer.BYTES;
   }
 
   private static Stream<SegmentFile> segmentsAmong(Stream<Part> parts) {
