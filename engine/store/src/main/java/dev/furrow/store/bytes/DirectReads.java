@@ -35,8 +35,8 @@ public final class DirectReads implements AutoCloseable {
   /** Further reads wait here. A set of slots is a word, with a bit for each. */
   private static final int SLOTS = Long.SIZE;
 
-  /** A disk that takes longer over a read has a queue. If that is wrong, it costs a wake-up. */
-  static final long LATE_NANOS = Duration.ofMillis(2).toNanos();
+  /** A disk that takes longer is stalled. A shorter hitch is not worth a wait for a second core. */
+  static final long LATE_NANOS = Duration.ofMillis(10).toNanos();
 
   // struct iocb and struct io_event, from linux/aio_abi.h.
   private static final int REQUEST_BYTES = 64;
