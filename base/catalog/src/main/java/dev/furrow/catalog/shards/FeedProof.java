@@ -31,6 +31,7 @@ public record FeedProof(
     long committedAt,
     long lead,
     long snapshotAt,
+    long snapshotEndedAt,
     boolean wasWholeBefore,
     Map<String, Long> reportedAt,
     Nulls nulls) {

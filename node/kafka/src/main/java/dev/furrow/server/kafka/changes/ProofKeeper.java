@@ -113,7 +113,12 @@ final class ProofKeeper implements Prover.Surroundings, AutoCloseable {
     objection =
         prover.objection() instanceof String own
             ? own
-            : unlogged.objection(beat, prover::dateOf, log.resetAt(sweptAt()), log.truncatedAt());
+            : unlogged.objection(
+                beat,
+                prover::dateOf,
+                log.resetAt(sweptAt()),
+                prover.snapshotEndedAt(),
+                log.truncatedAt());
     return objection == null;
   }
 
@@ -186,8 +191,8 @@ final class ProofKeeper implements Prover.Surroundings, AutoCloseable {
   }
 
   @Override
-  public long lastStatementAt() {
-    return unlogged.lastStatementAt();
+  public boolean hadStatement(long from, long to) {
+    return unlogged.hadStatement(from, to);
   }
 
   private void closeAudit() {

@@ -44,8 +44,8 @@ final class Prover {
     /** When the last reset began that all shards have swept, or 0. */
     long sweptAt();
 
-    /** When the last DDL was sent that may have taken rows away, or {@link Times#BEGINNING}. */
-    long lastStatementAt();
+    /** Whether DDL that may have taken rows away was sent between two times. */
+    boolean hadStatement(long from, long to);
 
     /** Whether a break of that kind has a gap which is not closed. */
     boolean isOpen(Kind kind);
@@ -87,6 +87,7 @@ final class Prover {
   private long committedAt = Times.BEGINNING;
   private long lead;
   private long snapshotAt = Times.BEGINNING;
+  private long snapshotEndedAt = Times.BEGINNING;
   private @Nullable Hole hole;
   private int promptBeats;
   private boolean wasWholeBefore;
@@ -111,6 +112,7 @@ final class Prover {
     committedAt = stored.committedAt();
     lead = stored.lead();
     snapshotAt = stored.snapshotAt();
+    snapshotEndedAt = stored.snapshotEndedAt();
     wasWholeBefore = stored.wasWholeBefore();
     reportedAt.putAll(stored.reportedAt());
     nulls = stored.nulls();
@@ -131,6 +133,7 @@ final class Prover {
         committedAt,
         lead,
         snapshotAt,
+        snapshotEndedAt,
         wasWholeBefore,
         reportedAt,
         nulls);
@@ -138,6 +141,10 @@ final class Prover {
 
   long snapshotAt() {
     return snapshotAt;
+  }
+
+  long snapshotEndedAt() {
+    return snapshotEndedAt;
   }
 
   /** Whether the proof has begun, and no later snapshot has yet to be judged. */
@@ -337,7 +344,7 @@ final class Prover {
             && !hasSkipped
             && snapshotAt != Times.BEGINNING
             && snapshotAt <= sweptAt
-            && surroundings.lastStatementAt() < sweptAt
+            && !surroundings.hadStatement(Math.max(sweptAt, snapshotEndedAt), start)
             && census.truncatedAt() <= sweptAt
             && reports.stream()
                 .allMatch(
@@ -353,6 +360,7 @@ final class Prover {
     }
     lead = Math.max(0, beat.committedAt() - beat.sentAt());
     snapshotAt = start;
+    snapshotEndedAt = snapshot.endsAt();
     inherited = null;
     hole = null;
     hasSkipped = false;

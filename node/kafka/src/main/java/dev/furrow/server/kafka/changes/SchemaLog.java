@@ -1,7 +1,6 @@
 package dev.furrow.server.kafka.changes;
 
 import dev.furrow.catalog.definitions.Connector;
-import dev.furrow.core.Times;
 import dev.furrow.server.kafka.formats.Heartbeat.Unlogged;
 import dev.furrow.server.kafka.formats.SignalDecoder.SchemaChange;
 import java.util.ArrayList;
@@ -9,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +35,12 @@ final class SchemaLog {
   private final String name;
   private final Predicate<String> isRead;
   private final Map<String, Unlogged> lastByColumn = new HashMap<>();
+
+  /** When those were sent after which a snapshot may find rows gone, vouched for or not. */
+  private final NavigableSet<Long> harmfulAt = new TreeSet<>();
+
   private boolean isDescribed;
   private boolean cascades;
-  private long lastAt = Times.BEGINNING;
 
   SchemaLog(Connector connector, Predicate<String> isRead) {
     this.connector = connector;
@@ -58,21 +62,23 @@ final class SchemaLog {
       return;
     }
     if (cascades) {
-      lastAt = change.sentAt();
+      harmfulAt.add(change.sentAt());
     }
     cascades =
         ((cascades && !creates) || statement.has(CASCADE))
             && !statement.excusesCascades()
             && !statement.vouches();
+    isDescribed |= creates;
     if (change.isOfSnapshot()) {
-      isDescribed = true;
-    } else if (statement.vouches() || statement.startsWith("truncate")) {
+      return;
+    }
+    if (statement.vouches() || statement.startsWith("truncate")) {
       lastByColumn.clear();
     } else {
       String what = "was the subject of `%.120s`".formatted(change.statement().strip());
       for (String column : statement.changes()) {
         if (column.isEmpty() || isRead.test(column)) {
-          lastAt = change.sentAt();
+          harmfulAt.add(change.sentAt());
           lastByColumn.put(column, new Unlogged(column, change.sentAt(), what));
         }
       }
@@ -93,9 +99,8 @@ final class SchemaLog {
     return new ArrayList<>(lastByColumn.values());
   }
 
-  /** When the last one was sent after which a snapshot may find rows gone, vouched for or not. */
-  long lastAt() {
-    return lastAt;
+  boolean mayHaveTakenRows(long from, long to) {
+    return harmfulAt.ceiling(from) instanceof Long at && at < to;
   }
 
   /** What no snapshot alone makes up for, or null. */

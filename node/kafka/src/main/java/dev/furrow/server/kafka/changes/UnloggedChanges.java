@@ -49,9 +49,8 @@ final class UnloggedChanges {
     statements.add(change);
   }
 
-  /** See {@link SchemaLog#lastAt}. */
-  long lastStatementAt() {
-    return statements.lastAt();
+  boolean hadStatement(long from, long to) {
+    return statements.mayHaveTakenRows(from, to);
   }
 
   /** Whether it is about the whole table, or a column that the definition reads. */
@@ -73,10 +72,15 @@ final class UnloggedChanges {
    *
    * @param dates gives the time from which a reset makes up for each of its reports
    * @param resetAt when the last snapshot or truncation began, by the connector's clock
+   * @param snapshotEndedAt the last one's, since a blocking snapshot's DDL may pass for the log's
    * @param truncatedAt when the last truncation that is known was sent. MySQL's DDL lacks it.
    */
   @Nullable String objection(
-      Heartbeat beat, ToLongFunction<Heartbeat.Unlogged> dates, long resetAt, long truncatedAt) {
+      Heartbeat beat,
+      ToLongFunction<Heartbeat.Unlogged> dates,
+      long resetAt,
+      long snapshotEndedAt,
+      long truncatedAt) {
     if (beat.unlogged() == null && beat.isRow()) {
       return "the heartbeats' row has no number in `%s`, so the table is stale; set the heartbeat up as docs/guides/kafka.md says"
           .formatted(Connector.UNLOGGED_AT);
@@ -88,7 +92,8 @@ final class UnloggedChanges {
     // A statement's time is rounded down to the millisecond.
     long emptiedAt = truncatedAt < beat.sentAt() ? truncatedAt - Times.MILLISECOND : resetAt;
     if (connector.schemaChanges() != null
-        && objectionOfStatements(Math.max(resetAt, emptiedAt)) instanceof String why) {
+        && objectionOfStatements(Math.max(Math.max(resetAt, snapshotEndedAt), emptiedAt))
+            instanceof String why) {
       return why;
     }
     String vouching =

@@ -213,6 +213,9 @@ class ProverTest implements Prover.Surroundings {
     assertThat(wasWholeBefore(() -> now += 6 * Times.SECOND)).isFalse();
     assertThat(wasWholeBefore(this::report)).isFalse();
     assertThat(wasWholeBefore(() -> lastStatementAt = now)).isFalse();
+    Runnable describe = () -> lastStatementAt = now + 250 * Times.MILLISECOND;
+    assertThat(wasWholeBefore(describe)).as("within the snapshot").isTrue();
+    assertThat(wasWholeBefore(() -> {})).as("within the one before").isTrue();
     assertThat(wasWholeBefore(() -> truncatedAt = now)).isFalse();
     assertThat(
             wasWholeBefore(() -> reports.add(new Heartbeat.Unlogged("furrow.truncated", now, ""))))
@@ -335,8 +338,8 @@ class ProverTest implements Prover.Surroundings {
   }
 
   @Override
-  public long lastStatementAt() {
-    return lastStatementAt;
+  public boolean hadStatement(long from, long to) {
+    return from <= lastStatementAt && lastStatementAt < to;
   }
 
   @Override
