@@ -67,6 +67,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [governor](governor.md) | One governor for a node |
 | | [slow-nodes](slow-nodes.md) | One verdict of slow |
 | | [recovery](recovery.md) | Recovering as soon as the trouble ends |
+| | [idle-misses](idle-misses.md) | Misses while cores are idle |
 | | [stalled-shards](stalled-shards.md) | A stalled shard stalls only itself |
 | | [client-hedging](client-hedging.md) | Hedging in the Java client |
 | | [retry-budget](retry-budget.md) | One budget for retries, and cheap refusals |
@@ -746,6 +747,8 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1898](bugs/1898-inference-denies-a-withdrawal.md) | An inference call denied a withdrawal |
 | [1899](bugs/1899-reverted-patch-needs-purged-rows.md) | Reverting a patch made a holder's scores 410 |
 | [1900](bugs/1900-truncated-view-is-gone-for-good.md) | Under a retention, a truncated change feed's view was 410 for good |
+| [1970](bugs/1970-busy-door-refuses-what-could-wait.md) | A busy node refused plain callers that could have waited |
+| [1971](bugs/1971-takeover-cuts-the-loops.md) | Taking partitions over cut the loops to a sixth |
 | [2220](bugs/2220-recovery-before-a-leap-is-not-backed-up.md) | A cluster that was recovered from before a leap of time was not backed up |
 | [2221](bugs/2221-streamed-correction-erases-a-value.md) | A streamed correction erased the optional value that it left out |
 | [2222](bugs/2222-second-key-scores-as-zeros.md) | A score with a mistyped second key counted zeros |
