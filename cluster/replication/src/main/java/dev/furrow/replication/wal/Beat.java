@@ -9,8 +9,8 @@ import java.util.function.LongUnaryOperator;
 /**
  * Times a busy log's syncs: one for each cut, just soon enough to be in it. An earlier sync would
  * get no write accepted sooner, and each brings a round of messages. For that reason, a sync that
- * would just precede the streams' {@link StreamBeat beat} waits for it. All times are {@code
- * nanoTime}.
+ * would just precede the streams' {@link StreamBeat beat} waits for it. What narrowly misses that
+ * sync gets another, or it would cost a whole tick. All times are {@code nanoTime}.
  */
 final class Beat {
   /** For the sync, its acknowledgement, the report, and the cut's way back. */
@@ -18,6 +18,12 @@ final class Beat {
 
   /** The streams' writes come within this time before their beat. */
   private static final long GATHER_NANOS = MILLISECONDS.toNanos(16);
+
+  /** The leader holds a beat's cut for 16 ms, so a sync that starts this late is still in it. */
+  private static final long STRAGGLERS_NANOS = MILLISECONDS.toNanos(12);
+
+  /** A peer's appends take about this long from the first to the last. */
+  private static final long BETWEEN_STRAGGLERS_NANOS = MILLISECONDS.toNanos(4);
 
   /** Even a silent stream writes more often than this. */
   private static final long QUIET_NANOS = MILLISECONDS.toNanos(1_000);
@@ -52,7 +58,8 @@ final class Beat {
   void onSync(long now, int entries) {
     syncAt = now;
     if (entries > 1 && beatAfter.applyAsLong(now - GATHER_NANOS) - now < GATHER_NANOS) {
-      wasSecondInARow = hadLastBeat(now);
+      boolean isSameBeat = now - streamedAt < 2 * GATHER_NANOS;
+      wasSecondInARow = isSameBeat ? wasSecondInARow : hadLastBeat(now);
       streamedAt = now;
     }
   }
@@ -67,9 +74,20 @@ final class Beat {
 
   /** Not after {@code now} if the node has been quiet. */
   long nextSync(long now) {
-    long due = cutAt - syncAt > 0 ? cutAt + tickNanos - LEAD_NANOS : syncAt + tickNanos;
-    long soonest = due - now > 0 ? due : now;
+    boolean awaitsCut = cutAt - syncAt <= 0;
+    long soonest = notBefore(now, awaitsCut ? syncAt + tickNanos : cutAt + tickNanos - LEAD_NANOS);
+    if (now - streamedAt >= QUIET_NANOS) {
+      return soonest;
+    }
+    long again = notBefore(now, syncAt + BETWEEN_STRAGGLERS_NANOS);
+    if (awaitsCut && beatAfter.applyAsLong(again - STRAGGLERS_NANOS) - now <= 0) {
+      return again;
+    }
     long beat = beatAfter.applyAsLong(soonest);
-    return beat - soonest < GATHER_NANOS && now - streamedAt < QUIET_NANOS ? beat : soonest;
+    return beat - soonest < GATHER_NANOS ? beat : soonest;
+  }
+
+  private static long notBefore(long now, long time) {
+    return time - now > 0 ? time : now;
   }
 }

@@ -36,6 +36,19 @@ class BeatTest {
   }
 
   @Test
+  void whatNarrowlyMissesTheBeatsSyncGetsAnotherBeforeTheCut() {
+    beat.onSync(80 * MS, 12);
+    assertThat(beat.nextSync(81 * MS)).isEqualTo(84 * MS);
+    assertThat(beat.nextSync(87 * MS)).isEqualTo(87 * MS);
+    beat.onSync(87 * MS, 12);
+    assertThat(beat.hadLastTwoBeats(88 * MS)).isFalse();
+    assertThat(beat.nextSync(88 * MS)).isEqualTo(91 * MS);
+    assertThat(beat.nextSync(93 * MS)).as("too late for the cut").isEqualTo(107 * MS);
+    beat.onCut(89 * MS);
+    assertThat(beat.nextSync(90 * MS)).isEqualTo(101 * MS);
+  }
+
+  @Test
   void aFloodOfFetchedCutsDoesNotPutTheSyncOff() {
     beat.onSync(0, 1);
     for (long now = MS; now <= 13 * MS; now += MS) {
