@@ -33,6 +33,7 @@ Zeroing helps little, since a write-back protects the pages that are in use too.
 None of these faults met a slow journal, so the table shows how often one could, and not what it would cost.
 
 **What stays.** A `sync` of the whole file system, or more dirty pages than `vm.dirty_background_ratio` allows, writes young files back too. A loop can then fault once for each sixteen decisions, until that sheet is used up.
+That proved common, so [the keeper now takes most of those faults](score-waits.md#the-spool).
 
 ## The design
 
