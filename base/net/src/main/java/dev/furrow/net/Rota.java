@@ -23,7 +23,12 @@ final class Rota {
   static final int MOST_TAKEN = 1_024;
 
   /** How long a socket may wait for the first loop. */
-  static final long PATIENCE_NANOS = Duration.ofNanos(400_000).toNanos();
+  static final long PATIENCE_NANOS = Duration.ofNanos(1_500_000).toNanos();
+
+  /** The same while the others take a good share anyway, and so are warm and cost no more. */
+  static final long SHORT_PATIENCE_NANOS = Duration.ofNanos(400_000).toNanos();
+
+  private static final double GOOD_SHARE = 0.25;
 
   /** By then, whatever help there is has come. */
   static final long HELP_COMES_NANOS = Duration.ofMillis(3).toNanos();
@@ -43,12 +48,19 @@ final class Rota {
   private volatile long lookedAt;
   private volatile long emptiedAt;
   private volatile int allowed;
+  private volatile long patience = PATIENCE_NANOS;
+
+  // Only the first loop uses these.
+  private long reviewedAt;
+  private long firstTookBefore;
+  private long allTookBefore;
 
   Rota(int size, long now) {
     posts = IntStream.range(0, size).mapToObj(place -> new Post(place, now)).toList();
     lookedAt = now;
     emptiedAt = now;
     allowed = size;
+    reviewedAt = now;
   }
 
   Post post(int place) {
@@ -143,6 +155,9 @@ final class Rota {
     @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
     void took(int count, long now) {
       taken += count;
+      if (listens() && now - reviewedAt >= LATELY_NANOS) {
+        reviewPatience(now);
+      }
       tookAt = now;
       owesALook = count == appetite;
       leftSome = owesALook;
@@ -224,6 +239,16 @@ final class Rota {
   }
 
   private boolean mayHaveWaited(long now) {
-    return now - emptiedAt > PATIENCE_NANOS;
+    return now - emptiedAt > patience;
+  }
+
+  private void reviewPatience(long now) {
+    long first = posts.getFirst().taken;
+    long all = posts.stream().mapToLong(post -> post.taken).sum();
+    boolean isShared = first - firstTookBefore < (1 - GOOD_SHARE) * (all - allTookBefore);
+    patience = isShared ? SHORT_PATIENCE_NANOS : PATIENCE_NANOS;
+    reviewedAt = now;
+    firstTookBefore = first;
+    allTookBefore = all;
   }
 }

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RotaTest {
   private static final long MILLI = 1_000_000;
@@ -57,6 +59,19 @@ class RotaTest {
     now += PATIENCE_NANOS;
 
     assertThat(round(third)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 0", "30, 3"})
+  void onlyLoopsThatAreOftenNeededStepInEarly(int percent, int expected) {
+    now += Rota.LATELY_NANOS;
+    second.took(percent, now);
+    first.took(100 - percent, now);
+
+    ready = 3;
+    now += Rota.SHORT_PATIENCE_NANOS;
+
+    assertThat(round(second)).isEqualTo(expected);
   }
 
   @Test
