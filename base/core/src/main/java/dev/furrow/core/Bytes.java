@@ -5,11 +5,36 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** The primitives of every binary format: little-endian numbers, varints and sized bytes. */
 public final class Bytes {
+  private static final int LARGEST_SPARE = 512 << 10;
+
+  /** Few threads write at once, and a virtual one would never use its own twice. */
+  private static final Queue<Writer> SPARES = new ArrayBlockingQueue<>(4);
+
   private Bytes() {}
+
+  /**
+   * What a writer is given. It is put together in memory that is used over and over, and so is in
+   * the processor's cache. The writer must not be kept.
+   */
+  public static byte[] written(int likelySize, Consumer<Writer> writing) {
+    Writer spare = likelySize <= LARGEST_SPARE ? SPARES.poll() : null;
+    Writer out = spare == null ? new Writer(likelySize) : spare;
+    out.reserve(likelySize);
+    writing.accept(out);
+    byte[] bytes = out.toArray();
+    if (out.buffer.capacity() <= LARGEST_SPARE) {
+      out.clear();
+      SPARES.offer(out);
+    }
+    return bytes;
+  }
 
   /** CRC-32C. */
   public static int checksum(byte[] bytes) {

@@ -3,6 +3,8 @@ package dev.furrow.core.rows;
 import dev.furrow.core.FieldType;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import dev.furrow.core.Bytes;
 
 /** One field of a batch. A null row holds 0, or an empty text. */
 final class Column {
@@ -13,33 +15,45 @@ final class Column {
   final boolean textual;
   final BitSet nulls;
   final TextColumn texts;
-  long[] values;
 
-  Column(BitSet nulls, long[] values) {
+  /** A decoded column's numbers stay in the input, since a store reads each only once. */
+  private final @Nullable PackedNumbers packed;
+
+  private long[] values = NO_VALUES;
+
+  Column(BitSet nulls, PackedNumbers packed) {
     this.textual = false;
     this.nulls = nulls;
     this.texts = NO_TEXTS;
-    this.values = values;
+    this.packed = packed;
   }
 
   Column(BitSet nulls, TextColumn texts) {
     this.textual = true;
     this.nulls = nulls;
     this.texts = texts;
-    this.values = NO_VALUES;
+    this.packed = null;
+  }
+
+  private Column(int capacity) {
+    this.textual = false;
+    this.nulls = new BitSet();
+    this.texts = NO_TEXTS;
+    this.packed = null;
+    this.values = new long[capacity];
   }
 
   static Column empty(FieldType type, int capacity) {
     return type.kind() == FieldType.Kind.STRING
         ? new Column(new BitSet(), TextColumn.empty(capacity))
-        : new Column(new BitSet(), new long[capacity]);
+        : new Column(capacity);
   }
 
   /** An empty one for more rows of the same field. */
   Column successor(int capacity) {
     return textual
         ? new Column(new BitSet(), texts.successor(capacity))
-        : new Column(new BitSet(), new long[capacity]);
+        : new Column(capacity);
   }
 
   Column withNulls(BitSet rows, int size) {
@@ -50,10 +64,30 @@ final class Column {
       } else if (textual) {
         copy.texts.add(texts.bytes(), texts.offset(row), texts.length(row));
       } else {
-        copy.values[row] = values[row];
+        copy.set(row, value(row));
       }
     }
     return copy;
+  }
+
+  long value(int row) {
+    return packed == null ? values[row] : packed.get(row);
+  }
+
+  void copyValues(int from, int to, long[] target, int offset) {
+    if (packed == null) {
+      System.arraycopy(values, from, target, offset, to - from);
+    } else {
+      packed.copy(from, to, target, offset);
+    }
+  }
+
+  void writeValues(int size, Bytes.Writer out) {
+    PackedNumbers.write(packed == null ? values : packed.toArray(size), size, out);
+  }
+
+  void set(int row, long value) {
+    values[row] = value;
   }
 
   void grow(int capacity) {

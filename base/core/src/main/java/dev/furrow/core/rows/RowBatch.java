@@ -96,9 +96,7 @@ public final class RowBatch {
   }
 
   public byte[] encode() {
-    Bytes.Writer out = new Bytes.Writer(RowCodec.likelySize(this, false));
-    RowCodec.write(this, out, false);
-    return out.toArray();
+    return Bytes.written(RowCodec.likelySize(this, false), out -> RowCodec.write(this, out, false));
   }
 
   public int size() {
@@ -237,12 +235,12 @@ public final class RowBatch {
 
   /** A field that is not a string, in the form that {@link FieldType} describes; 0 if null. */
   public long value(int field, int row) {
-    return columns[field].values[row];
+    return columns[field].value(row);
   }
 
   /** Copies each {@link #value} of the rows {@code [from, to)}. */
   public void copyValues(int field, int from, int to, long[] target, int offset) {
-    System.arraycopy(columns[field].values, from, target, offset, to - from);
+    columns[field].copyValues(from, to, target, offset);
   }
 
   /** The first row from this one on in which a field is null, or else {@link #size}. */
@@ -275,7 +273,7 @@ public final class RowBatch {
       return null;
     }
     Column column = columns[field];
-    return column.textual ? column.texts.string(row) : types.get(field).box(column.values[row]);
+    return column.textual ? column.texts.string(row) : types.get(field).box(column.value(row));
   }
 
   /** A batch for each shard id, possibly empty, each in this batch's order. */
@@ -386,7 +384,7 @@ public final class RowBatch {
           Row.Text text = row.texts[field];
           addText(column.texts, text.bytes, text.offset, text.length);
         } else {
-          column.values[size] = row.values[field];
+          column.set(size, row.values[field]);
         }
       }
       size++;
@@ -425,7 +423,7 @@ public final class RowBatch {
           TextColumn texts = from.texts(field);
           addText(column.texts, texts.bytes(), texts.offset(row), texts.length(row));
         } else {
-          column.values[size] = from.value(field, row);
+          column.set(size, from.value(field, row));
         }
       }
       size++;

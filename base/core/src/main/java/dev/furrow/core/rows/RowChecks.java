@@ -139,7 +139,7 @@ public final class RowChecks {
     Column column = rows.columns[index];
     boolean valid;
     if (rows.isNull(index, row)) {
-      valid = column.textual ? column.texts.length(row) == 0 : column.values[row] == 0;
+      valid = column.textual ? column.texts.length(row) == 0 : column.value(row) == 0;
     } else {
       valid =
           !rows.isRetraction(row)
@@ -147,9 +147,9 @@ public final class RowChecks {
                 case STRING ->
                     isText(
                         column.texts.values(), column.texts.valueOf(row), RowReader.MAX_TEXT_BYTES);
-                case DOUBLE -> Double.isFinite(Double.longBitsToDouble(column.values[row]));
-                case BOOLEAN -> column.values[row] >>> 1 == 0;
-                case TIMESTAMP -> isTime(column.values[row]);
+                case DOUBLE -> Double.isFinite(Double.longBitsToDouble(column.value(row)));
+                case BOOLEAN -> column.value(row) >>> 1 == 0;
+                case TIMESTAMP -> isTime(column.value(row));
                 case LONG, DECIMAL -> true;
               };
     }
@@ -157,7 +157,7 @@ public final class RowChecks {
       throw inField(field.name(), "is not a valid " + field.type());
     }
     if (field.type().kind() == FieldType.Kind.TIMESTAMP) {
-      requireMicroseconds(field.name(), column.values[row]);
+      requireMicroseconds(field.name(), column.value(row));
     }
   }
 

@@ -71,7 +71,7 @@ final class RowCodec {
       if (column.textual) {
         column.texts.writeTo(out, isCompact);
       } else {
-        PackedNumbers.write(column.values, size, out);
+        column.writeValues(size, out);
       }
     }
   }
@@ -127,7 +127,7 @@ final class RowCodec {
       columns[field] =
           types[field].kind() == FieldType.Kind.STRING
               ? new Column(nulls, TextColumn.read(size, in, isCompact))
-              : new Column(nulls, readNumbers(size, in));
+              : new Column(nulls, PackedNumbers.read(size, in));
     }
     if (in.remaining() > 0) {
       throw damaged("bytes after its end");

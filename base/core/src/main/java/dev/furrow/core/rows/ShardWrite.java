@@ -251,9 +251,12 @@ public record ShardWrite(
   /** For the log of a cluster at some level. */
   public byte[] encode(Level level) {
     boolean isCompact = level.isAtLeast(Level.V0_6);
-    Bytes.Writer out =
-        new Bytes.Writer(
-            36 * (1 + marks.size() + riders.size()) + RowCodec.likelySize(rows, isCompact));
+    return Bytes.written(
+        36 * (1 + marks.size() + riders.size()) + RowCodec.likelySize(rows, isCompact),
+        out -> writeTo(out, isCompact));
+  }
+
+  private void writeTo(Bytes.Writer out, boolean isCompact) {
     if (sealedChanges.size() > 0) {
       out.int8(WITH_SEALED).sized(sealedChanges.encode());
     }
@@ -277,7 +280,6 @@ public record ShardWrite(
     }
     writeMarks(marks, out.int64(deadline).varint(tableId).varint(loadId));
     RowCodec.write(rows, out, isCompact);
-    return out.toArray();
   }
 
   private static void writeMarks(List<LaneMark> marks, Bytes.Writer out) {

@@ -73,6 +73,21 @@ class RowBatchTest {
   }
 
   @Test
+  void aDecodedBatchCopiesAnyRangeOfItsNumbers() {
+    RowBatch rows = randomRows(50);
+    RowBatch decoded = RowBatch.decode(rows.encode());
+    for (int field = 0; field < rows.fieldCount(); field++) {
+      for (int from = 0; from <= 50 && rows.types().get(field).numeric(); from++) {
+        long[] expected = new long[53];
+        long[] found = new long[53];
+        rows.copyValues(field, from, 50, expected, 3);
+        decoded.copyValues(field, from, 50, found, 3);
+        assertThat(found).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
   void splittingKeepsEachShardsRowsInOrder() {
     RowBatch rows = randomRows(500);
     List<RowBatch> parts = rows.splitByShard(ShardMap.of(7));

@@ -409,7 +409,7 @@ public final class ShardHost implements Shards, AutoCloseable {
     if (kind == WriteKind.STREAMED && peers.packsWrites()) {
       return bundles.add(epoch.primary(), piece);
     }
-    Bytes.Writer request = ShardPeers.body(payload.length);
+    Bytes.Writer request = ShardPeers.exactBody(piece.bytes());
     piece.writeTo(request);
     return detours.write(epoch.primary(), kind, request).thenApply(Receipt::readFrom);
   }

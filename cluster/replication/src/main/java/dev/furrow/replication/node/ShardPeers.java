@@ -33,7 +33,12 @@ final class ShardPeers {
 
   /** Starts the body of a call or of its reply. */
   static Bytes.Writer body(int likelyBytes) {
-    return new Bytes.Writer(likelyBytes + 32).int8(CALL_VERSION);
+    return exactBody(likelyBytes + 32);
+  }
+
+  /** One that gets just so many bytes is sent without a copy. */
+  static Bytes.Writer exactBody(int bytes) {
+    return new Bytes.Writer(1 + bytes).int8(CALL_VERSION);
   }
 
   private static Bytes.Reader open(byte[] body) {
@@ -84,7 +89,7 @@ final class ShardPeers {
     NodeAddress address = addressOf(node);
     return address == null
         ? CompletableFuture.failedFuture(FurrowException.unavailable(node + " left the cluster"))
-        : transport.call(address, type, body.toArray(), timeout).thenApply(ShardPeers::open);
+        : transport.call(address, type, body.finish(), timeout).thenApply(ShardPeers::open);
   }
 
   /** The handler runs on an event loop. */

@@ -28,6 +28,13 @@ final class WriteBundles {
       return new Piece(in.count(), in.count(), in.sized());
     }
 
+    int bytes() {
+      return Bytes.varintBytes(shard)
+          + Bytes.varintBytes(sentInEpoch)
+          + Bytes.varintBytes(payload.length)
+          + payload.length;
+    }
+
     void writeTo(Bytes.Writer out) {
       out.varint(shard).varint(sentInEpoch).sized(payload);
     }
@@ -57,7 +64,7 @@ final class WriteBundles {
     CompletableFuture<Receipt> writer = new CompletableFuture<>();
     bundle.pieces.add(piece);
     bundle.writers.add(writer);
-    bundle.bytes += piece.payload().length + 15;
+    bundle.bytes += piece.bytes();
     if (bundle.bytes >= BUNDLE_BYTES) {
       open.remove(primary);
       send(primary, bundle);
@@ -72,8 +79,8 @@ final class WriteBundles {
 
   private void send(String primary, Bundle bundle) {
     long id = ++lastId;
-    Bytes.Writer request =
-        ShardPeers.body(bundle.bytes + self.length()).varint(SEVERAL_SHARDS).string(self).int64(id);
+    byte[] head = new Bytes.Writer().varint(SEVERAL_SHARDS).string(self).int64(id).toArray();
+    Bytes.Writer request = ShardPeers.exactBody(head.length + bundle.bytes).raw(head, 0, head.length);
     bundle.pieces.forEach(piece -> piece.writeTo(request));
     List<CompletableFuture<Receipt>> writers = bundle.writers;
     unanswered.put(id, writers);
