@@ -21,6 +21,7 @@ public final class NodeJvm {
   private static final String MAIN_CLASS = "dev.furrow.server.Main";
   private static final String OPTIONS_VARIABLE = "FURROW_NODE_JAVA_OPTS";
   private static final String MEMORY_VARIABLE = "FURROW_NODE_MEMORY_MIB";
+  private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
   private static final long MIN_HEAP_MIB = 96;
   private static final long MAX_HEAP_MIB = 8192;
   private static final long SMALL_HEAP_MIB = 256;
@@ -100,7 +101,7 @@ public final class NodeJvm {
         : List.of(
             "-XX:InitialRAMPercentage=100",
             "-XX:MaxHeapFreeRatio=100",
-            "-XX:+AlwaysPreTouch",
+            WHOLE_HEAP,
             "-XX:+UseTransparentHugePages");
   }
 
@@ -158,7 +159,8 @@ public final class NodeJvm {
     // Netty would take a stack trace of one buffer in 128.
     options.add("-Dio.netty.leakDetection.level=disabled");
     if (overrides.stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
-      options.addAll(collector(heapMibAfter(overrides, heapMib)));
+      options.addAll(
+          collector(heapMibAfter(overrides, heapMib), cores, overrides.contains(WHOLE_HEAP)));
     }
     if (smallest) {
       // To fit in 256 MiB, do without the optimizing compiler and hand freed memory back.
@@ -199,24 +201,33 @@ public final class NodeJvm {
   }
 
   /**
-   * G1's pauses are a few milliseconds, and the collectors without pauses cost more CPU. In its
-   * smallest regions, G1 never copies a memory table's slabs.
+   * G1's pauses are a few milliseconds, and the collectors without pauses cost more CPU. See
+   * journal/pauses.md.
    */
-  private static List<String> collector(long heapMib) {
+  private static List<String> collector(long heapMib, int cores, boolean hasWholeHeap) {
     if (heapMib <= SMALL_HEAP_MIB) {
       return List.of("-XX:+UseSerialGC");
     }
-    List<String> options =
-        new ArrayList<>(
-            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-XX:G1HeapRegionSize=1m"));
+    List<String> options = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5"));
+    // Each of a pause's ten steps waits for every worker, so a core that is withheld stops all.
+    options.add("-XX:ParallelGCThreads=" + Math.max(2, cores / 4));
     if (heapMib >= LARGE_HEAP_MIB) {
       // Missing its goal, G1 would collect as often as it can, though most of a pause is fixed
-      // cost.
+      // cost, or a cost for each region.
       options.addAll(
           List.of(
               "-XX:+UnlockExperimentalVMOptions",
-              "-XX:G1NewSizePercent=30",
+              "-XX:G1NewSizePercent=" + (hasWholeHeap ? 60 : 30),
+              "-XX:G1HeapRegionSize=" + (heapMib >= 2 * LARGE_HEAP_MIB ? "4m" : "1m"),
               "-XX:MaxTenuringThreshold=1"));
+      if (hasWholeHeap) {
+        // The young generation gives way as the old one grows. G1 would rather mark without end.
+        options.addAll(
+            List.of(
+                "-XX:-G1UseAdaptiveIHOP",
+                "-XX:InitiatingHeapOccupancyPercent=60",
+                "-XX:G1ReservePercent=20"));
+      }
       // A node's first minutes of compiling would set off a marking of the heap, with a pause of 40
       // to 50 ms, only to free old code. That can wait until half of the code cache has been taken.
       options.add("-XX:SweeperThreshold=50");

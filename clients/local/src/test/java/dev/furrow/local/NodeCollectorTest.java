@@ -19,4 +19,13 @@ class NodeCollectorTest {
     assertThat(collectors(8192, "-Xmx256m")).containsExactly("-XX:+UseSerialGC");
     assertThat(collectors(8192, "-XX:+UseParallelGC")).containsExactly("-XX:+UseParallelGC");
   }
+
+  @Test
+  void onlyAHeapThatIsTakenAnywayIsMostlyYoung() {
+    assertThat(NodeJvm.options(16_384, 8, List.of("-XX:+AlwaysPreTouch")))
+        .contains("-XX:G1NewSizePercent=60", "-XX:-G1UseAdaptiveIHOP", "-XX:ParallelGCThreads=2");
+    assertThat(NodeJvm.options(16_384, 32, List.of()))
+        .contains("-XX:G1NewSizePercent=30", "-XX:ParallelGCThreads=8")
+        .doesNotContain("-XX:-G1UseAdaptiveIHOP");
+  }
 }

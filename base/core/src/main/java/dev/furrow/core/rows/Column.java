@@ -1,10 +1,10 @@
 package dev.furrow.core.rows;
 
+import dev.furrow.core.Bytes;
 import dev.furrow.core.FieldType;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
-import dev.furrow.core.Bytes;
 
 /** One field of a batch. A null row holds 0, or an empty text. */
 final class Column {
@@ -51,9 +51,7 @@ final class Column {
 
   /** An empty one for more rows of the same field. */
   Column successor(int capacity) {
-    return textual
-        ? new Column(new BitSet(), texts.successor(capacity))
-        : new Column(capacity);
+    return textual ? new Column(new BitSet(), texts.successor(capacity)) : new Column(capacity);
   }
 
   Column withNulls(BitSet rows, int size) {

@@ -80,7 +80,8 @@ final class WriteBundles {
   private void send(String primary, Bundle bundle) {
     long id = ++lastId;
     byte[] head = new Bytes.Writer().varint(SEVERAL_SHARDS).string(self).int64(id).toArray();
-    Bytes.Writer request = ShardPeers.exactBody(head.length + bundle.bytes).raw(head, 0, head.length);
+    Bytes.Writer request =
+        ShardPeers.exactBody(head.length + bundle.bytes).raw(head, 0, head.length);
     bundle.pieces.forEach(piece -> piece.writeTo(request));
     List<CompletableFuture<Receipt>> writers = bundle.writers;
     unanswered.put(id, writers);

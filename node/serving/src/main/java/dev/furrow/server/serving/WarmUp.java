@@ -184,6 +184,11 @@ public final class WarmUp implements AutoCloseable {
     // A search that ran out of time says that the node is busy, and not that it has few rows.
     if (subjects.size() >= SUBJECTS || System.nanoTime() - deadline >= 0) {
       rehearseUntilCompiled(served, subjects);
+      if (!hasEnded()) {
+        // What a start builds would otherwise be copied twice, in long pauses among the first
+        // scores.
+        System.gc();
+      }
     } else {
       rehearseOneRound(served, subjects);
     }
