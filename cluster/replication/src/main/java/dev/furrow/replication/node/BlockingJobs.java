@@ -17,8 +17,8 @@ import java.util.function.Consumer;
  * work, and scatter the answers over as many packets, so the small jobs of one turn share threads.
  */
 final class BlockingJobs {
-  /** A millisecond or two of applying. */
-  private static final long SHARED_BYTES = 256 << 10;
+  /** About 10 ms of applying. More threads at once would take the cores of the event loops. */
+  private static final long SHARED_BYTES = 1 << 20;
 
   /** Returns what to do in a turn afterwards. */
   private interface Job {
