@@ -56,6 +56,7 @@ By the profile that is 1 µs, which those turns could not show. A write-back bet
 ## Fewer scores that wait
 
 **With every record in memory, the loops take 114 µs in place of 136.** So a read costs 28 µs, and each point of the hit rate is worth 0.3. Half of the requests are uniform, and the rest follow a Zipf law, so the rate grows with the logarithm of the room.
+On separate machines at the full rate, with plain callers, that switch took 17 ± 4% off the median and 11 ± 1% off the nodes' CPU. Its effect on the p99 was lost in the noise. No cache can gain more than that.
 
 A copy's cache has 3,200 bytes a borrower. The 20 stored rows take 2,500 and their slots 150, and records get 200. A row has 88 bytes of values, 13 that describe them, and 24 for its key, owner and checks.
 
@@ -66,12 +67,14 @@ A copy's cache has 3,200 bytes a borrower. The 20 stored rows take 2,500 and the
 | One entry for each entity, with that | 800, by our reckoning | 67%, or 3 µs less, likewise | Not built. Each view's load would rewrite every entry. |
 | Bit-packed images of whole views, with that | 1,300, likewise | 59%, or 5 µs less, likewise | Not built. It would be a second cache, since a view that is too large still needs the first. |
 | Records without the edge rows that have left their windows | The same, for two fifths more records | 2 or 3 points fewer, likewise | Not built |
-| Copies with roles, for the Java client | 2,200 for a third of the borrowers | About 5 KB read for a request, against 11 | A switch for trials |
+| Copies with roles, for the Java client | 2,200 for a third of the borrowers | About 5 KB read for a request, against 11 | Collapsed at the full rate |
 
 - **Lending.** The small entries' ring takes what its live owners need and a sixteenth, and large entries have the rest of each stripe. We had read [an earlier entry](six-steps.md#a-last-look-for-local-gains) as saying that a sixth was free.
   But with its slots and that slack the ring starts at 2,825 bytes. In the first minute it then grew to its limit, probably from the warm-up's reads of keys that have no row. It would pay on a node with few stored views, which we have no benchmark for.
 - **Roles.** That figure is from three nodes on four cores at 2,000 requests/s, over the 35 s after their start had overloaded them. A stored row spares about fifty times as many reads for its bytes as a record does.
   So a cache that followed demand would keep the rows of any copy that gets 2% of its primary's scores, and hedged calls alone are 4 to 7%. A copy without them is slowest just when it is raced, or takes over.
+  On separate machines at the full rate, a node made 21,000 to 44,000 reads a second in the turns with roles, against 6,000 to 9,000, and 4.9% of that run's requests were missed.
+  Each score on another copy makes about ten more reads. We suppose that this made nodes late, so that the client sent still more scores to other copies. The switch lets such a copy cache no row at all, which is the worst case.
 - **A flood from the filler** was the one real loss. See [its entry](bugs/1960-filler-floods-the-cache.md).
 - **A node whose tails are full** flushes them, and each score then reads an open run too. One run on separate machines followed others on the same data, and so made 1.5 reads a request.
 
