@@ -63,6 +63,13 @@ final class CsvTexts {
   /** The value of an entity or an id. */
   @Nullable String key(CsvRecord record, int column) {
     if (!nulls.hasText(record.getField(column))) {
+      padding.requireSettledKey(column);
+    }
+    return settled(record, column);
+  }
+
+  private @Nullable String settled(CsvRecord record, int column) {
+    if (!nulls.hasText(record.getField(column))) {
       padding.requireSettled(column);
     }
     String text = text(record, column);
@@ -74,7 +81,7 @@ final class CsvTexts {
 
   /** The value of a string field. */
   @Nullable String field(CsvRecord record, int column) {
-    String text = key(record, column);
+    String text = settled(record, column);
     if (text == null) {
       if (records.wasQuoted(column)
           && record.getField(column).isEmpty()

@@ -1,5 +1,6 @@
 package dev.furrow.files;
 
+import dev.furrow.core.FurrowException;
 import dev.furrow.core.rows.Cell;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class Padding {
   private final @Nullable Spaces choice;
   private final int[] typedColumns;
   private final int sidesInHeader;
+  private final int[] afterNames;
 
   /**
    * @param records just below their header
@@ -26,6 +28,7 @@ final class Padding {
     this.choice = choice;
     this.typedColumns = typedColumns;
     sidesInHeader = sidesIn(IntStream.range(0, width).toArray());
+    afterNames = IntStream.range(0, width).map(this::spacesAfter).toArray();
   }
 
   /** The last record's value with its spaces, if it has some and they are to be kept. */
@@ -38,11 +41,35 @@ final class Padding {
     if (choice == null && records.padded(column) instanceof String value) {
       int layout = sidesInHeader | sidesIn(typedColumns);
       if (value.isBlank() ? layout == 0 : (sidesOf(value) & ~layout) != 0) {
-        throw Cell.bad(
-            value,
-            "has spaces that may be part of it, as in a CHAR column; add --spaces keep if other files and requests have them too, or else --spaces drop");
+        throw doubt(value);
       }
     }
+  }
+
+  /**
+   * Spaces that fill a key's column up look just like a CHAR column's, whatever the header has. As
+   * many as follow its name are only part of a separator.
+   */
+  void requireSettledKey(int column) {
+    if (choice == null
+        && records.padded(column) instanceof String value
+        && !value.isBlank()
+        && spacesAfter(column) > 0
+        && spacesAfter(column) != afterNames[column]) {
+      throw doubt(value);
+    }
+  }
+
+  private int spacesAfter(int column) {
+    return records.padded(column) instanceof String value
+        ? value.length() - value.stripTrailing().length()
+        : 0;
+  }
+
+  private static FurrowException doubt(String value) {
+    return Cell.bad(
+        value,
+        "has spaces that may be part of it, as in a CHAR column; add --spaces keep if other files and requests have them too, or else --spaces drop");
   }
 
   private int sidesIn(int[] columns) {

@@ -88,6 +88,9 @@ class TextFilesTest {
         Arguments.of(
             CSV.replace("007", "007   "), "line 3: field 'borrower_id': '007   ' has spaces"),
         Arguments.of(CSV.replace("café", " café"), "--spaces keep"),
+        Arguments.of(
+            CSV.replace("borrower_id", "borrower_id ").replace("007", "007   "),
+            "line 3: field 'borrower_id': '007   ' has spaces"),
         Arguments.of(CSV.replace(",,", ",   ,"), "line 3: field 'type'"),
         Arguments.of(
             CSV + "borrower_id,event_id,event_time,type,amount\n",
