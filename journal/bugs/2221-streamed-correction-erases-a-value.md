@@ -7,6 +7,8 @@
 **Fix.** From level 7 both of those checks take every field of the table's `optional`. A post is refused, also if the value is in an earlier row of the same call. A record can't be refused by its shard, so it marks its row until a whole one comes.
 A view's row of a later time may still leave the field out, since it corrects nothing.
 
+The tester's script then still failed for a load in which another row had the field, since only columns that a whole chunk lacked were reported. Now any is, and the comparison at publishing answers for it, with no look-up.
+
 **A producer that can't send nulls** would have its true corrections marked for good, and no record tells it from one that sends only what changed. So the topic's own `optional`, under `kafka`, stays the owner's word that a field which is left out is null. Those records are not looked up, and `harrow` is such a topic.
 
 | Not chosen | Why |

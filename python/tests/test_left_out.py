@@ -75,6 +75,16 @@ def test_a_first_load_erases_a_streamed_value_only_with_a_null(client: furrow.Cl
     assert stored(client, view) == [460, None]
 
 
+@pytest.mark.parametrize("way", ["load", "stream"])
+def test_nor_does_a_load_whose_other_rows_have_the_field(client: furrow.Client, view: str, way: str) -> None:
+    client.load(view, WHOLE, *RANGE) if way == "load" else client.ingest(view, WHOLE)
+    publish = stage(client, view, "load", PART, PART | {"borrower": 2, "debt": 5})
+
+    with pytest.raises(furrow.FurrowError, match="would erase"):
+        publish()
+    assert stored(client, view) == [640, 9_000]
+
+
 def test_a_field_without_values_may_be_left_out(client: furrow.Client, view: str) -> None:
     client.ingest(view, WHOLE.assign(debt=None))
 

@@ -68,10 +68,10 @@ public final class RowBodies {
     }
 
     /**
-     * The fields whose stored values these rows may not erase. For a load, those are only the ones
-     * that none of them names.
+     * The fields to look up for these rows. For a load, those are only the ones that none of them
+     * names.
      *
-     * @param kind null for posted rows
+     * @param kind null for all that any row has left out
      */
     public List<Integer> leftOut(LoadState.@Nullable Kind kind) {
       return omitted.entrySet().stream()

@@ -47,7 +47,7 @@ final class LeftOutFields {
     Catalog catalog = timeline.catalog();
     List<Integer> known = catalog.unnamedFields(load.tableId()).leftOutBy(load.id());
     List<Integer> news =
-        rows.leftOut(load.state().kind()).stream()
+        rows.leftOut(null).stream()
             .filter(field -> !load.lacks(field) && !known.contains(field))
             .toList();
     // A mirror's batches are only compared.
@@ -57,11 +57,15 @@ final class LeftOutFields {
     }
   }
 
-  /** A value that the look-ups saw, and let go, is erased by a null that its writer meant. */
+  /**
+   * A value that a patch's look-ups saw, and let go, is erased by a null that its writer meant. A
+   * load's pass over the fields that only some rows lack.
+   */
   static List<Integer> erasedBy(Catalog catalog, Load load, LoadComparison found) {
     List<Integer> leftOut = catalog.unnamedFields(load.tableId()).leftOutBy(load.id());
     boolean sawEarlierValues =
-        areLookedUp(catalog, load, load.begunAt())
+        !load.state().ownsRange()
+            && areLookedUp(catalog, load, load.begunAt())
             && catalog.loadStates(load.tableId()).stream()
                 .map(LoadState::revertedAt)
                 .noneMatch(reverted -> reverted != Times.NEVER && reverted > load.begunAt());
