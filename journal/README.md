@@ -758,3 +758,5 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [2224](bugs/2224-nine-faults-of-the-console.md) | The console showed a wrong formula, and all well while a batch table stopped scores |
 | [2225](bugs/2225-replay-across-a-truncation.md) | A view's replayed reject undid a later correction across a broker's truncation |
 | [2226](bugs/2226-last-disk-stops-at-any-model.md) | The last disk stopped at any lost split, model or gate result |
+| [2227](bugs/2227-padded-key-below-a-padded-header.md) | A padded key lost its spaces if the header was padded too |
+| [2228](bugs/2228-first-process-loses-decisions-unaudited.md) | A node's first process could lose decisions with its disk, and leave no audit entry |

@@ -20,6 +20,7 @@ public final class RequestLogs implements AutoCloseable {
 
   public RequestLogs(
       LocalNode self, Path dataFolder, Timeline timeline, Shards shards, MeterRegistry metrics) {
+    stops = new UncleanStops(self, dataFolder, timeline, writer);
     decisions =
         new ShardedLog<>(
             "decision",
@@ -27,6 +28,7 @@ public final class RequestLogs implements AutoCloseable {
             (erased, row) -> erased.test(Decision.of(row)),
             DataPlace.UNSTORED_DECISIONS.in(dataFolder),
             DataPlace.DECISION_SPOOL.in(dataFolder),
+            stops::wouldBeAudited,
             writer,
             timeline,
             shards,
@@ -38,11 +40,11 @@ public final class RequestLogs implements AutoCloseable {
             (erased, row) -> erased.test(Disclosure.of(row)),
             DataPlace.UNSTORED_DISCLOSURES.in(dataFolder),
             null,
+            () -> true,
             writer,
             timeline,
             shards,
             metrics);
-    stops = new UncleanStops(self, dataFolder, timeline, writer);
   }
 
   public ShardedLog<Decision> decisions() {

@@ -34,6 +34,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,11 +76,13 @@ public final class ShardedLog<T extends Logged> {
   private final ScheduledExecutorService writer;
 
   private long lastBatch;
+  private final BooleanSupplier isOpen;
   private volatile boolean closed;
 
   /**
    * @param name of one entry, such as {@code decision}
    * @param spoolFolder null if every caller waits until its entry is stored
+   * @param isOpen whether it may take entries yet
    * @param writer one thread
    */
   ShardedLog(
@@ -88,6 +91,7 @@ public final class ShardedLog<T extends Logged> {
       BiPredicate<ErasedDecisions, RowVersion> isErased,
       Path leftoversFile,
       @Nullable Path spoolFolder,
+      BooleanSupplier isOpen,
       ScheduledExecutorService writer,
       Timeline timeline,
       Shards allShards,
@@ -95,6 +99,7 @@ public final class ShardedLog<T extends Logged> {
     this.name = name;
     this.table = table;
     this.isErased = isErased;
+    this.isOpen = isOpen;
     this.writer = writer;
     this.timeline = timeline;
     this.allShards = allShards;
@@ -118,7 +123,7 @@ public final class ShardedLog<T extends Logged> {
   }
 
   public boolean hasRoom(int shard) {
-    return !closed && unstored.hasRoom(shard);
+    return !closed && isOpen.getAsBoolean() && unstored.hasRoom(shard);
   }
 
   /**
@@ -134,7 +139,7 @@ public final class ShardedLog<T extends Logged> {
               + name
               + " log is too far behind for shard "
               + shard
-              + ", or closing; try another node");
+              + ", or starting or closing; try another node");
     }
     Intake intake = intakes[(int) (Thread.currentThread().threadId() % INTAKES)];
     return intake.add(entry, shard, spools());

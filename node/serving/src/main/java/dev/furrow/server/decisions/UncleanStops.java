@@ -2,6 +2,7 @@ package dev.furrow.server.decisions;
 
 import dev.furrow.catalog.Catalog;
 import dev.furrow.catalog.access.Actor;
+import dev.furrow.catalog.shards.NodeRecord;
 import dev.furrow.core.DataPlace;
 import dev.furrow.core.Level;
 import dev.furrow.net.LocalNode;
@@ -41,6 +42,7 @@ final class UncleanStops {
   private final List<Long> stoppedCleanly;
   private volatile boolean unreported;
   private volatile boolean isRegistered;
+  private volatile boolean isKnown;
 
   UncleanStops(LocalNode self, Path dataFolder, Timeline timeline, ScheduledExecutorService timer) {
     this.self = self;
@@ -54,6 +56,23 @@ final class UncleanStops {
       markRunning();
     }
     timer.execute(this::report);
+  }
+
+  /**
+   * Whether the loss of this node's disk would be. Until the registry has heard of one of its
+   * processes, the next would pass for the first.
+   */
+  boolean wouldBeAudited() {
+    if (!isKnown && !isRegistered) {
+      Catalog catalog = timeline.catalog();
+      if (catalog.created()
+          && (!catalog.cluster().level().isAtLeast(Level.V0_5)
+              || (catalog.findNode(self.name()) instanceof NodeRecord own
+                  && own.loggingProcess() != 0))) {
+        isKnown = true;
+      }
+    }
+    return isKnown || isRegistered;
   }
 
   private List<Long> readCleanStops() {
