@@ -94,7 +94,7 @@ class StrandTest {
     var _ =
         on(2, () -> strand.schedule((Runnable) () -> rung.add("on " + place()), 0, NANOSECONDS));
     // Both are then on their way to the holder.
-    crew.loopAt(2).schedule(() -> {}, 0, NANOSECONDS).get();
+    on(2, () -> crew.loopAt(2).schedule((Runnable) () -> {}, 0, NANOSECONDS)).get();
     goOn.release();
     run(1, strand::release);
 
