@@ -5,7 +5,7 @@
 Every 64 ms each node of the main job parses 6,400 events on one thread, sends and receives about a megabyte, syncs its log, and applies 19,200 events on five threads or more.
 That shares cores, a tunnel and a disk with the scores. In the first trace on separate machines, the largest cause of the slowest 1% was a loop that had lost its core to another thread, while two cores were idle.
 
-The aims were to get that work out of the scores' way without making events staler, and to save 10 µs of CPU a request. **The first is met in part, and the second is missed:** we estimate 2 to 3 µs.
+The aims were to get that work out of the scores' way without making events staler, and to save 10 µs of CPU a request. **The first is met in part, and the second is missed:** we estimate 2.5 µs, less 1 for the yields.
 
 ## What each change gained
 
@@ -39,6 +39,8 @@ We first meant to tell the scheduler. In [a small program](../experiments/bursts
 
 We take it that a server which has had its share is not eligible when it wakes, and so waits for the kernel's next tick, 4 ms away. `SCHED_IDLE` can't be taken back, and would starve a stream.
 A yield can: `Bursts` gives away about 12 ms of a beat at most, and nothing while the governor sees a stream behind. The timed build had that limit for each burst, and none on links.
+Our next build renewed the limit at each beat. Where one yield outlasts a beat, that left the thread a single step between yields, so it now keeps its core for five times as long as it gave.
+In a profile of a node of 2 cores, the yields took 2 to 5% of these threads' CPU, or about 1 µs a request.
 
 On one node of 2 cores, at 4,000 requests and 60,000 events a second, the median second's p99 went from 10.7 ms to 6.3, over eleven turns each.
 The loops waited for a core 27 ms a second in place of 60, and reading and applying together 59 in place of 48.

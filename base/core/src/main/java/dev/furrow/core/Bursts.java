@@ -18,6 +18,12 @@ public final class Bursts {
   /** Events are waiting, so a thread that has given away this much of a beat keeps its core. */
   static final long MOST_GIVEN_NANOS = Duration.ofMillis(12).toNanos();
 
+  /** On a crowded machine one yield can outlast a beat, so it keeps it in proportion. */
+  private static final int KEPT_FOR_EACH_GIVEN = 5;
+
+  /** The process may have been frozen in the yield. */
+  private static final long LONGEST_KEPT_NANOS = Duration.ofSeconds(10).toNanos();
+
   @SuppressWarnings("ThreadPriorityCheck") // Only the time of requests depends on the yield.
   private static final ThreadLocal<Bursts> OF_THREAD =
       ThreadLocal.withInitial(() -> new Bursts(System::nanoTime, Thread::yield));
@@ -60,6 +66,7 @@ public final class Bursts {
     yielding.run();
     long backAt = clock.getAsLong();
     givenNanos += backAt - now;
-    yieldsAt = givenNanos < MOST_GIVEN_NANOS ? backAt + STEP_NANOS : beatEndsAt;
+    long kept = Math.min(KEPT_FOR_EACH_GIVEN * givenNanos, LONGEST_KEPT_NANOS);
+    yieldsAt = backAt + (givenNanos < MOST_GIVEN_NANOS ? STEP_NANOS : kept);
   }
 }

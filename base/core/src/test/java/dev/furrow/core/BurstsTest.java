@@ -7,13 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BurstsTest {
   private static final long PIECE_NANOS = STEP_NANOS / 5;
 
   private final List<Long> workedAtYields = new ArrayList<>();
   private long now = Long.MAX_VALUE - STEP_NANOS;
-  private long wantedUntil = now + 100 * StreamBeat.PERIOD_NANOS;
+  private long wantedUntil = now + 1_000 * StreamBeat.PERIOD_NANOS;
   private long worked;
   private long othersTake;
   private final Bursts thread =
@@ -34,12 +36,22 @@ class BurstsTest {
   @Test
   void onACrowdedCoreItLosesOnlySoMuchOfEachBeat() {
     othersTake = MOST_GIVEN_NANOS / 2;
-    long kept = StreamBeat.PERIOD_NANOS - MOST_GIVEN_NANOS;
+    long kept = STEP_NANOS + 5 * MOST_GIVEN_NANOS;
 
     workFor(2 * StreamBeat.PERIOD_NANOS);
 
     assertThat(workedAtYields).containsExactly(0L, STEP_NANOS, kept, kept + STEP_NANOS);
-    assertThat(worked).isEqualTo(2 * kept);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 4, 11, 50, 70, 500})
+  void itKeepsMostOfItsTimeHoweverLongAYieldTakes(long millis) {
+    othersTake = millis * 1_000_000;
+    long span = 400 * StreamBeat.PERIOD_NANOS;
+
+    workFor(span);
+
+    assertThat(worked).isGreaterThan(span * 3 / 4);
   }
 
   @Test
