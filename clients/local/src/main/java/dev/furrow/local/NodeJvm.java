@@ -174,6 +174,7 @@ public final class NodeJvm {
           List.of("-XX:FreqInlineSize=150", "-XX:InlineSmallCode=1500", "-XX:MaxInlineLevel=9"));
       options.add("-XX:CompileCommand=quiet");
       RareCode.leftToTheFirstCompiler().forEach(options::add);
+      SharedCode.compiledOnce().forEach(options::add);
     }
     // Vectors are off by default on one core, where their slow start made requests time out. Their
     // gain was measured only along with other changes. Give the node a second core to turn them on.
