@@ -70,6 +70,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [idle-misses](idle-misses.md) | Misses while cores are idle |
 | | [stalled-shards](stalled-shards.md) | A stalled shard stalls only itself |
 | | [client-hedging](client-hedging.md) | Hedging in the Java client |
+| | [racing](racing.md) | When to race another copy, and what it may cost |
 | | [retry-budget](retry-budget.md) | One budget for retries, and cheap refusals |
 | | [sick-nodes](sick-nodes.md) | Leaving a sick node |
 | | [reading-files](reading-files.md), [lake](lake.md) | Which library reads users' files |

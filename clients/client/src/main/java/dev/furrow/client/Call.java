@@ -9,6 +9,7 @@ import dev.furrow.client.RetryBudget.Purpose;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Patience;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
@@ -24,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * One request's attempts, until a node settles it or time runs out.
  *
  * <p>A round asks each candidate at most once. The next one is asked as soon as an attempt fails,
- * or beside it when it takes too long: for a lookup after the hedging delay, for any other call
- * once its node fails a probe. Another round follows after a pause if waiting can help. A write of
- * rows ends at its first attempt that is left in doubt, and {@link RowWrite} carries on.
+ * or beside it when it takes too long: for a lookup as the {@link Patience} says, for any other
+ * call once its node fails a probe. Another round follows after a pause if waiting can help. A
+ * write of rows ends at its first attempt that is left in doubt, and {@link RowWrite} carries on.
  *
  * <p>The {@link RetryBudget} pays for every attempt but the first, unless it leaves a node that is
  * down for one that is not. If it can't, a lookup ends and any other call waits. A lookup also
@@ -44,9 +45,6 @@ final class Call {
   private static final long PROBE_AFTER = MILLISECONDS.toNanos(500);
   private static final long SILENCE = MILLISECONDS.toNanos(250);
 
-  /** To a client with few calls, every node that is a little late is silent too. */
-  private static final long FROZEN_AFTER = MILLISECONDS.toNanos(100);
-
   /** A losing attempt usually ends soon, which saves its connection and clears its node. */
   private static final long LOSER_GRACE = SECONDS.toNanos(1);
 
@@ -54,6 +52,14 @@ final class Call {
   private static final long UNREACHABLE_PATIENCE = SECONDS.toNanos(1);
 
   private static final long LONGEST_JOB = HOURS.toNanos(12);
+
+  /** What the budget was asked for an attempt, and gave. */
+  private enum Payment {
+    FREE,
+    HEDGE,
+    RETRY,
+    REFUSED
+  }
 
   final CompletableFuture<Response> result = new CompletableFuture<>();
 
@@ -68,7 +74,6 @@ final class Call {
   private final @Nullable Endpoint askFirst;
   private final List<Attempt> pending = new ArrayList<>(2);
   private List<Endpoint> untried = List.of();
-  private long patience;
   private long pause = FIRST_PAUSE;
   private @Nullable Future<?> timer;
   private @Nullable Response refusal;
@@ -132,11 +137,10 @@ final class Call {
       untried.add(0, askFirst);
     }
     pending.forEach(attempt -> untried.remove(attempt.node));
-    patience = request.isLookup() ? dispatcher.hedgeAfterNanos() : PROBE_AFTER;
     waitingMayHelp = false;
     setBack = false;
     heldBackFrom = null;
-    wakeAfter(patience, this::onSlow);
+    wakeAfter(request.isLookup() ? dispatcher.patience.nanos() : PROBE_AFTER, this::onSlow);
     askNext();
   }
 
@@ -193,13 +197,18 @@ final class Call {
       holdBackFrom(untried.remove(choice));
       return;
     }
-    if (latest != null && !mayFollow(latest, untried.get(choice))) {
+    Payment payment = latest == null ? Payment.FREE : payToFollow(latest, untried.get(choice));
+    if (payment == Payment.REFUSED) {
       if (pending.isEmpty() || (refusal != null && !awaitsAnswer())) {
         waitForBudget();
       }
       return;
     }
-    Attempt attempt = new Attempt(untried.remove(choice));
+    Attempt attempt = new Attempt(untried.remove(choice), payment);
+    retriesPaid += payment == Payment.RETRY ? 1 : 0;
+    if (latest != null && request.isLookup()) {
+      wakeAfter(dispatcher.patience.nanos(), this::onSlow);
+    }
     latest = attempt;
     pending.add(attempt);
     loop.pool(attempt.node, request).send(attempt);
@@ -225,21 +234,22 @@ final class Call {
     }
   }
 
-  private boolean mayFollow(Attempt previous, Endpoint next) {
+  private Payment payToFollow(Attempt previous, Endpoint next) {
     boolean isHedge = request.isLookup() && pending.contains(previous);
+    long waited = System.nanoTime() - previous.beganAt;
     boolean isDown =
-        previous.node.avoided()
-            && (!isHedge || System.nanoTime() - previous.beganAt > FROZEN_AFTER);
+        previous.node.avoided() && (!isHedge || waited > Endpoint.FROZEN_AFTER.toNanos());
     if (isDown && !next.avoided()) {
-      return true;
+      return Payment.FREE;
     }
     if (isHedge) {
-      // A hedge is a second evaluation even if it wins, so it is never refunded.
-      return dispatcher.budget.spend(Purpose.HEDGE);
+      boolean paid =
+          waited >= dispatcher.patience.nanosWith(dispatcher.budget.leftForHedges())
+              && dispatcher.budget.spend(Purpose.HEDGE);
+      return paid ? Payment.HEDGE : Payment.REFUSED;
     }
     boolean paid = dispatcher.budget.spend(request.isLookup() ? Purpose.LOOKUP : Purpose.OTHER);
-    retriesPaid += paid ? 1 : 0;
-    return paid;
+    return paid ? Payment.RETRY : Payment.REFUSED;
   }
 
   private void waitForBudget() {
@@ -258,8 +268,7 @@ final class Call {
     if (outlastsTimeout) {
       pending.forEach(attempt -> dispatcher.probeSometimes(attempt.node));
     }
-    patience = untried.isEmpty() ? PROBE_AFTER : Math.min(patience * 2, PROBE_AFTER);
-    wakeAfter(patience, this::onSlow);
+    wakeAfter(untilNextLook(), this::onSlow);
     if (pending.isEmpty() || request.node() != null) {
       return;
     }
@@ -277,6 +286,15 @@ final class Call {
     }
   }
 
+  private long untilNextLook() {
+    if (!request.isLookup() || untried.isEmpty() || latest == null) {
+      return PROBE_AFTER;
+    }
+    long waited = System.nanoTime() - latest.beganAt;
+    return Math.min(
+        PROBE_AFTER, dispatcher.patience.nextLook(waited, dispatcher.budget.leftForHedges()));
+  }
+
   private void onAnswer(Attempt attempt, Response response) {
     reachedNode = true;
     FurrowException error = response.succeeded() ? null : response.error();
@@ -291,7 +309,7 @@ final class Call {
     boolean elsewhere = error != null && anotherNodeMayAnswer(error);
     attempt.judge(elsewhere);
     if (error == null) {
-      succeeded(attempt.node);
+      succeeded(attempt);
     }
     if (error == null
         || request.node() != null
@@ -313,11 +331,16 @@ final class Call {
     afterSetback(attempt);
   }
 
-  private void succeeded(Endpoint node) {
+  private void succeeded(Attempt winner) {
+    for (Attempt loser : pending) {
+      if (loser.beganAt - winner.beganAt < 0) {
+        loser.judge(true);
+      }
+    }
     if (retriesPaid > 0) {
       dispatcher.budget.refund(retriesPaid);
     }
-    if (refusedBy != null && refusedBy != node && request.isLookup()) {
+    if (refusedBy != null && refusedBy != winner.node && request.isLookup()) {
       refusedBy.avoid();
     }
   }
@@ -458,10 +481,12 @@ final class Call {
     final Endpoint node;
     final long beganAt = System.nanoTime();
     @Nullable Runnable abort;
+    private final Payment payment;
     private boolean judged;
 
-    Attempt(Endpoint node) {
+    Attempt(Endpoint node, Payment payment) {
       this.node = node;
+      this.payment = payment;
     }
 
     @Override
@@ -506,6 +531,9 @@ final class Call {
       } else if (request.isLookup()) {
         node.throttle.answered(System.nanoTime());
       }
+      if (request.isLookup() && response.succeeded()) {
+        learnFromAnswer();
+      }
       if (heldInVain(response)) {
         node.lapsed();
       }
@@ -513,6 +541,14 @@ final class Call {
         judge(false);
       } else {
         onAnswer(this, response);
+      }
+    }
+
+    private void learnFromAnswer() {
+      long took = System.nanoTime() - beganAt;
+      dispatcher.patience.answeredAfter(took);
+      if (payment == Payment.HEDGE && dispatcher.patience.isPrompt(took)) {
+        dispatcher.budget.refund(Patience.REFUND);
       }
     }
 
@@ -530,8 +566,9 @@ final class Call {
       }
     }
 
+    /** So late that it would have lost a race. */
     private boolean isLate(long now) {
-      return now - beganAt >= dispatcher.hedgeAfterNanos();
+      return now - beganAt >= 2 * dispatcher.patience.nanos();
     }
 
     /** A quick refusal costs nothing, and may be of a deadline that another node used up. */

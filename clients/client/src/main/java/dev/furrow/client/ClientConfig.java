@@ -1,6 +1,7 @@
 package dev.furrow.client;
 
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Patience;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param caFile the PEM certificate that signed the nodes' own; the JVM's trust store if null
  * @param lookupTimeout the limit of a read or a score, with all its attempts
  * @param timeout the limit of any other call
- * @param hedgeAfter how long a read or a score waits for one copy before it also asks another
+ * @param hedgeAfter the least that a read or a score waits for one copy before it also asks
+ *     another. It waits longer where answers usually take longer.
  * @param linger how long a score may wait to share a write with others, when many are under way
  * @param threads how many event loops do the client's work
  */
@@ -59,7 +61,7 @@ public record ClientConfig(
         null,
         Duration.ofSeconds(5),
         Duration.ofSeconds(60),
-        Duration.ofMillis(8),
+        Patience.LEAST,
         Duration.ofMillis(1),
         Math.min(2, Runtime.getRuntime().availableProcessors()));
   }

@@ -2,6 +2,7 @@ package dev.furrow.client;
 
 import dev.furrow.core.EntityKey;
 import dev.furrow.core.FurrowException;
+import dev.furrow.core.Patience;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
@@ -31,6 +32,7 @@ final class Dispatcher implements AutoCloseable {
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   final RetryBudget budget = new RetryBudget();
+  final Patience patience;
 
   private final ClientConfig config;
   private final Router router;
@@ -46,6 +48,7 @@ final class Dispatcher implements AutoCloseable {
 
   Dispatcher(ClientConfig config) {
     this.config = config;
+    this.patience = new Patience(config.hedgeAfter(), Endpoint.FROZEN_AFTER, config.hedgeAfter());
     this.router = new Router(config.urls());
     this.tls = config.caFile() == null ? null : tlsContext(config);
     this.group = Loop.newThreads(config.threads());
@@ -139,10 +142,6 @@ final class Dispatcher implements AutoCloseable {
         : List.of(router.endpoint(request.node()));
   }
 
-  long hedgeAfterNanos() {
-    return config.hedgeAfter().toNanos();
-  }
-
   CompletableFuture<Topology> refreshTopology() {
     return call(Request.get("/v1/topology"), config.timeout(), Map.of(), null)
         .result
@@ -189,8 +188,11 @@ final class Dispatcher implements AutoCloseable {
   void probeOneOf(List<Endpoint> avoided) {
     long now = System.nanoTime();
     long due = nextProbe.get();
-    if (now - due >= 0 && nextProbe.compareAndSet(due, now + LOOK_EVERY)) {
-      probeSometimes(avoided.get(ThreadLocalRandom.current().nextInt(avoided.size())));
+    Endpoint node = avoided.get(ThreadLocalRandom.current().nextInt(avoided.size()));
+    if (now - due >= 0
+        && node.isLongAvoided(now)
+        && nextProbe.compareAndSet(due, now + LOOK_EVERY)) {
+      probeSometimes(node);
     }
   }
 

@@ -2,11 +2,15 @@ package dev.furrow.client;
 
 import dev.furrow.core.Outliers;
 import java.net.URI;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** One node's address, and what all event loops have learned of its health. */
 final class Endpoint {
+  /** To a client with few calls, every node that is a little late is silent too. */
+  static final Duration FROZEN_AFTER = Duration.ofMillis(100);
+
   private static final long PROBE_EVERY = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Until a node that is cut off has noticed, and fails its probes. */
@@ -22,6 +26,7 @@ final class Endpoint {
   private volatile long answeredAt = System.nanoTime();
   private volatile long succeededAt = answeredAt;
   private volatile boolean avoided;
+  private volatile long avoidedAt;
   private volatile long lapsedAt = System.nanoTime() - LAPSE_COUNTS_FOR;
   private final AtomicLong nextProbe = new AtomicLong(System.nanoTime());
 
@@ -49,8 +54,16 @@ final class Endpoint {
         && Math.min(now - succeededAt, now - askedAt) >= Dispatcher.PROBE_TIMEOUT.toNanos();
   }
 
+  /** Until then it has probably just stalled, and its late answer will clear it without a probe. */
+  boolean isLongAvoided(long now) {
+    return avoided && now - avoidedAt > FROZEN_AFTER.toNanos();
+  }
+
   void avoid() {
-    avoided = true;
+    if (!avoided) {
+      avoidedAt = System.nanoTime();
+      avoided = true;
+    }
   }
 
   /** The node held a write and then failed it. No probe clears that, and lookups ignore it. */

@@ -65,6 +65,7 @@ final class Pool {
   private final String host;
   private final int port;
   private final long lingerNanos;
+  private final ScoreGaps gaps;
   private final int maxConnecting;
 
   /** The connections that await scores, with the {@code nanoTime} of their runs. */
@@ -76,7 +77,6 @@ final class Pool {
   private final List<Exchange> lingering = new ArrayList<>();
   private @Nullable Future<?> lingerEnd;
   private boolean growsLater;
-  private long lastScoreAt;
   private boolean lingeringPaid;
   private int connections;
   private int connecting;
@@ -90,7 +90,7 @@ final class Pool {
     this.loop = loop;
     this.lingerNanos = linger.toNanos();
     this.maxConnecting = tls == null ? MAX_CONNECTING : 1;
-    this.lastScoreAt = System.nanoTime() - lingerNanos;
+    this.gaps = new ScoreGaps(lingerNanos, System.nanoTime());
     this.host = node.url.getHost();
     this.port = node.url.getPort();
     this.bootstrap =
@@ -133,10 +133,8 @@ final class Pool {
 
   /** A caller that waits for each answer before it asks again is never held up. */
   private boolean shouldLinger() {
-    long now = System.nanoTime();
-    boolean follows = now - lastScoreAt < lingerNanos;
-    lastScoreAt = now;
-    return lingerEnd != null || (follows && (lingeringPaid || connections > idle.size()));
+    boolean isNextDue = gaps.promisesAnother(System.nanoTime());
+    return lingerEnd != null || (isNextDue && (lingeringPaid || connections > idle.size()));
   }
 
   private void endLinger() {

@@ -42,8 +42,14 @@ final class RetryBudget {
     return true;
   }
 
-  /** For retries that led to an answer, and so were no waste. */
-  synchronized void refund(int retries) {
+  /** The share that is left of the hedges' part of the reserve. It is over 1 after a calm. */
+  synchronized double leftForHedges() {
+    drift();
+    return (balance - Purpose.HEDGE.leaves) / (RESERVE - Purpose.HEDGE.leaves);
+  }
+
+  /** For attempts that led to an answer, and so were no waste. */
+  synchronized void refund(double retries) {
     balance += retries;
   }
 

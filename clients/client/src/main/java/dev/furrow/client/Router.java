@@ -96,7 +96,9 @@ final class Router {
     long now = System.nanoTime();
     return everyNode.stream()
         .anyMatch(
-            node -> (node.standing.isEjected(now) || node.avoided()) && !unwell.contains(node));
+            node ->
+                (node.standing.isEjected(now) || node.isLongAvoided(now))
+                    && !unwell.contains(node));
   }
 
   /** A small number that entities share if they have the same primary. */

@@ -52,6 +52,17 @@ class RouterTest {
   }
 
   @Test
+  void aNodeThatHasOnlyJustFallenSilentIsWorthNoProbe() {
+    Endpoint node = router.endpoint(url(1));
+    long before = System.nanoTime();
+    node.avoid();
+
+    assertThat(node.isLongAvoided(before)).isFalse();
+    assertThat(node.isLongAvoided(System.nanoTime() + 2 * Endpoint.FROZEN_AFTER.toNanos()))
+        .isTrue();
+  }
+
+  @Test
   void aPopularEntityIsSharedByItsCopies() {
     Map<URI, Long> calls = callsByNode(call -> call % 14 == 0 ? -1 : call);
 

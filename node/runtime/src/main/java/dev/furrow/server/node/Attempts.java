@@ -6,6 +6,7 @@ import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
 import dev.furrow.core.Level;
+import dev.furrow.core.Patience;
 import dev.furrow.net.Crew;
 import dev.furrow.net.MessageType;
 import dev.furrow.net.NodeAddress;
@@ -15,7 +16,9 @@ import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.timeline.Timeline;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,6 +48,7 @@ final class Attempts {
   private final CopyChoice copies;
   private final OwnCopy ownCopy;
   private final HedgeBudget hedges = new HedgeBudget();
+  private final Map<String, Patience> patienceByFunction = new ConcurrentHashMap<>();
   private final LongAdder furtherAttempts = new LongAdder();
 
   /** From a random start, so that a restarted node does not cancel the calls of its past life. */
@@ -91,27 +95,39 @@ final class Attempts {
     private final Catalog catalog = timeline.catalog();
     private final Call call;
     private final boolean isAwaited;
+    private final Patience patience;
+    private final long beganAt = System.nanoTime();
     private volatile boolean hasAsked;
-    private volatile boolean wasRacedEarly;
+    private volatile boolean wasRaced;
 
     Outgoing(Call call) {
       this.call = call;
       isAwaited = call.pace == Pace.INTERACTIVE;
+      // A function that is seldom called may well be a slow one.
+      patience =
+          patienceByFunction.computeIfAbsent(
+              call.name, _ -> new Patience(Patience.LEAST, call.patience, call.patience));
     }
 
     @Override
-    public boolean isWorthRacing(String node) {
-      return !timeline.liveNodes().contains(node)
-          || (isAwaited && (copies.isSilent(node) || hedges.spendOnRace()));
+    public long nextLook(long waited) {
+      return isAwaited ? patience.nextLook(waited, hedges.leftForRaces()) : Long.MAX_VALUE;
     }
 
     @Override
-    public boolean isWorthRacingEarly(String node, long askedAt, long now) {
-      if (!isAwaited || !copies.hasStalled(node, askedAt, now) || !hedges.spendOnEarlyRace()) {
+    public boolean isWorthRacing(String node, long waited) {
+      if (!timeline.liveNodes().contains(node) || isSilent(node)) {
+        return true;
+      }
+      if (!isAwaited || waited < patience.nanos()) {
         return false;
       }
-      wasRacedEarly = true;
-      return true;
+      copies.noteOverdue(node, patience.nanos());
+      boolean isPaid = waited >= patience.nanosWith(hedges.leftForRaces()) && hedges.spendOnRace();
+      if (isPaid) {
+        wasRaced = true;
+      }
+      return isPaid;
     }
 
     @Override
@@ -121,7 +137,10 @@ final class Attempts {
 
     @Override
     public boolean isSilent(String node) {
-      return isAwaited && copies.isSilent(node);
+      // Asking sends a ping, which a call that is only a little late is not worth.
+      return isAwaited
+          && System.nanoTime() - beganAt >= call.patience.toNanos()
+          && copies.isSilent(node);
     }
 
     @Override
@@ -174,11 +193,13 @@ final class Attempts {
     private void judge(
         String node, boolean isFurther, long began, boolean hasLost, @Nullable Throwable failure) {
       copies.note(node, began, hasLost ? null : failure);
-      if (failure == null
-          && isFurther
-          && !wasRacedEarly
-          && System.nanoTime() - began < call.patience.toNanos()) {
-        hedges.refund();
+      long took = System.nanoTime() - began;
+      boolean wasPrompt = wasRaced ? patience.isPrompt(took) : took < call.patience.toNanos();
+      if (failure == null && isFurther && wasPrompt) {
+        hedges.refund(wasRaced);
+      }
+      if (failure == null || (hasLost && took >= patience.nanos())) {
+        patience.answeredAfter(took);
       }
     }
 

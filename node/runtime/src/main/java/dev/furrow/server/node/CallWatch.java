@@ -12,13 +12,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The unanswered calls of one event loop. It looks at them as new ones begin, so a busy loop
- * notices a stalled node within a millisecond and is never woken for that. One alarm covers a quiet
- * loop.
- */
+/** The unanswered calls of one event loop. They share one alarm, so that no call has a timer. */
 final class CallWatch {
-  private static final long LOOK_EVERY = Duration.ofMillis(1).toNanos();
+  private static final long LEAST_PAUSE = Duration.ofMillis(1).toNanos();
 
   private static final FastThreadLocal<@Nullable CallWatch> OF_LOOP =
       new FastThreadLocal<>() {
@@ -32,7 +28,6 @@ final class CallWatch {
 
   private final EventExecutor loop;
   private List<Hedge<?>> calls = new ArrayList<>();
-  private long lookedAt = System.nanoTime();
   private @Nullable Future<?> alarm;
   private long alarmAt;
 
@@ -40,19 +35,15 @@ final class CallWatch {
     this.loop = loop;
   }
 
-  /** Has the call {@linkplain Hedge#look looked at} until it ends, at the latest when it is due. */
-  static void watch(Hedge<?> call, long now) {
+  /** Has the call {@linkplain Hedge#look looked at} until it ends: on a loop, when it is due. */
+  static void watch(Hedge<?> call, Duration elseEvery, long now) {
     if (OF_LOOP.get() instanceof CallWatch own) {
-      if (now - own.lookedAt >= LOOK_EVERY) {
-        own.lookAtAll(now);
-      }
       own.add(call, now);
       return;
     }
-    Duration patience = Duration.ofNanos(call.dueAt() - now);
     Future<?> timer =
         Repeated.on(
-            ForkJoinPool.commonPool(), "call-watch", patience, () -> call.look(System.nanoTime()));
+            ForkJoinPool.commonPool(), "call-watch", elseEvery, () -> call.look(System.nanoTime()));
     var _ = call.result().whenComplete((_, _) -> timer.cancel(false));
   }
 
@@ -63,18 +54,14 @@ final class CallWatch {
         alarm.cancel(false);
       }
       alarmAt = call.dueAt();
-      alarm = loop.schedule(this::ring, Math.max(LOOK_EVERY, alarmAt - now), TimeUnit.NANOSECONDS);
+      alarm = loop.schedule(this::ring, Math.max(LEAST_PAUSE, alarmAt - now), TimeUnit.NANOSECONDS);
     }
   }
 
+  /** A look may end a call, whose caller may then begin another. */
   private void ring() {
     alarm = null;
-    lookAtAll(System.nanoTime());
-  }
-
-  /** A look may end a call, whose caller may then begin another. */
-  private void lookAtAll(long now) {
-    lookedAt = now;
+    long now = System.nanoTime();
     List<Hedge<?>> earlier = calls;
     calls = new ArrayList<>();
     for (Hedge<?> call : earlier) {

@@ -60,9 +60,6 @@ public final class CopyChoice {
   private static final Comparator<Ranked> BEST_FIRST = Comparator.comparing(Ranked::rank);
   private static final long LATE = Duration.ofMillis(10).toNanos();
 
-  /** A node has stalled once it has had a call for so long, and answered none meanwhile. */
-  private static final long STALL = Duration.ofMillis(4).toNanos();
-
   private static final long STALL_COUNTS_FOR = Duration.ofMillis(250).toNanos();
 
   /** The best first. */
@@ -214,14 +211,13 @@ public final class CopyChoice {
   }
 
   /**
-   * For a node that has yet to answer a call. After a yes it is asked last, until it answers any.
+   * A call is overdue. If its node has answered none for as long, it is asked last until it does.
    */
-  boolean hasStalled(String node, long askedAt, long now) {
-    if (now - askedAt < STALL || node.equals(self) || now - peer(node).heardAt < STALL) {
-      return false;
+  void noteOverdue(String node, long patience) {
+    long now = System.nanoTime();
+    if (!node.equals(self) && now - peer(node).heardAt >= patience) {
+      peer(node).stalledAt = now;
     }
-    peer(node).stalledAt = now;
-    return true;
   }
 
   /**

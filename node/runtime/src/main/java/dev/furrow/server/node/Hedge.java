@@ -22,11 +22,11 @@ final class Hedge<R> {
   interface Caller<R> {
     CompletableFuture<R> ask(String node);
 
-    /** Asked of the latest node each time that the patience runs out, if another is left. */
-    boolean isWorthRacing(String node);
+    /** In how many nanoseconds a race may be due, now that the latest node has had so many. */
+    long nextLook(long waited);
 
-    /** Asked of it at any moment before that, with the {@code nanoTime} at which it was asked. */
-    boolean isWorthRacingEarly(String node, long askedAt, long now);
+    /** Asked of the latest node at each look, if another is left. */
+    boolean isWorthRacing(String node, long waited);
 
     /** Asked when a node has refused for being busy or behind, if another is left. */
     boolean isWorthRetrying();
@@ -39,7 +39,7 @@ final class Hedge<R> {
   }
 
   private final List<String> nodes;
-  private final long patience;
+  private final long lookEvery;
   private final Caller<R> caller;
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final AtomicInteger asked = new AtomicInteger();
@@ -52,20 +52,23 @@ final class Hedge<R> {
   private volatile long askedAt;
   private volatile long dueAt;
 
-  private Hedge(List<String> nodes, Duration patience, Caller<R> caller) {
+  private Hedge(List<String> nodes, Duration lookEvery, Caller<R> caller) {
     this.nodes = nodes;
-    this.patience = patience.toNanos();
+    this.lookEvery = lookEvery.toNanos();
     this.caller = caller;
     attempts = new AtomicReferenceArray<>(nodes.size());
   }
 
-  static <R> CompletableFuture<R> race(List<String> nodes, Duration patience, Caller<R> caller) {
-    Hedge<R> hedge = new Hedge<>(nodes, patience, caller);
+  /**
+   * @param lookEvery the longest time between two {@linkplain #look looks}
+   */
+  static <R> CompletableFuture<R> race(List<String> nodes, Duration lookEvery, Caller<R> caller) {
+    Hedge<R> hedge = new Hedge<>(nodes, lookEvery, caller);
     long now = System.nanoTime();
-    hedge.dueAt = now + hedge.patience;
     hedge.askNext(now);
     if (!hedge.result.isDone()) {
-      CallWatch.watch(hedge, now);
+      hedge.planLook(now);
+      CallWatch.watch(hedge, lookEvery, now);
     }
     return hedge.result;
   }
@@ -74,30 +77,31 @@ final class Hedge<R> {
     return result;
   }
 
-  /** The {@code nanoTime} at which the patience next runs out. */
+  /** The {@code nanoTime} of the next look. */
   long dueAt() {
     return dueAt;
   }
 
   /** Asks another node or gives up, if it is time to. One thread at a time calls it. */
   void look(long now) {
-    int count = asked.get();
-    boolean hasAnother = count < nodes.size();
     if (now - dueAt < 0) {
-      if (hasAnother && caller.isWorthRacingEarly(nodes.get(count - 1), askedAt, now)) {
-        askNext(now);
-      }
       return;
     }
-    dueAt = now + patience;
     if (caller.whyEnded() instanceof FurrowException ended) {
       fail(ended);
       return;
     }
-    if (hasAnother && caller.isWorthRacing(nodes.get(count - 1))) {
+    int count = asked.get();
+    if (count < nodes.size() && caller.isWorthRacing(nodes.get(count - 1), now - askedAt)) {
       askNext(now);
     }
+    planLook(now);
     giveUpIfOnlySilentOnesAreLeft();
+  }
+
+  private void planLook(long now) {
+    boolean hasAnother = asked.get() < nodes.size();
+    dueAt = now + (hasAnother ? Math.min(lookEvery, caller.nextLook(now - askedAt)) : lookEvery);
   }
 
   private void askNext(long now) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Patience;
 import dev.furrow.net.EventLoops;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +17,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 class HedgeTest {
   @Test
@@ -73,21 +73,39 @@ class HedgeTest {
   @Test
   void racesLeaveSomeOfTheBudgetToRetriesAndAllTogetherAddATenth() {
     HedgeBudget budget = new HedgeBudget();
-    while (budget.spendOnEarlyRace()) {}
-    assertThat(budget.spendOnRace()).isTrue();
     while (budget.spendOnRace()) {}
+    assertThat(budget.leftForRaces()).isZero();
     assertThat(budget.spendOnRetry()).isTrue();
     while (budget.spendOnRetry()) {}
 
     int further = 0;
     for (int call = 0; call < 10_000; call++) {
       budget.earn();
-      further +=
-          (budget.spendOnEarlyRace() ? 1 : 0)
-              + (budget.spendOnRace() ? 1 : 0)
-              + (budget.spendOnRetry() ? 1 : 0);
+      further += (budget.spendOnRace() ? 1 : 0) + (budget.spendOnRetry() ? 1 : 0);
     }
     assertThat(further).isEqualTo(1_000);
+  }
+
+  @Test
+  void racesAddATwentiethOrAFifthIfAllAreAnsweredPromptly() {
+    assertThat(racesOf10000Calls(false)).isEqualTo(500);
+    assertThat(racesOf10000Calls(true)).isBetween(1_990, 2_000);
+  }
+
+  private static int racesOf10000Calls(boolean arePrompt) {
+    HedgeBudget budget = new HedgeBudget();
+    while (budget.spendOnRace()) {}
+    int races = 0;
+    for (int call = 0; call < 10_000; call++) {
+      budget.earn();
+      if (budget.spendOnRace()) {
+        races++;
+        if (arePrompt) {
+          budget.refund(true);
+        }
+      }
+    }
+    return races;
   }
 
   private static List<String> askedWithNoBudget(ErrorCode code) {
@@ -127,21 +145,15 @@ class HedgeTest {
   }
 
   @Test
-  @Timeout(60)
-  @SuppressWarnings("FutureReturnValueIgnored") // The later calls only make the loop look.
-  void aLoopsNextCallRacesThoseOfAStalledNodeLongBeforeTheyAreDue() throws Exception {
+  @SuppressWarnings("FutureReturnValueIgnored") // The loop only begins the calls.
+  void aLoopRacesAnOverdueCallLongBeforeItsUsualLook() throws Exception {
     try (EventLoops loops = new EventLoops("test", 1)) {
-      CompletableFuture<String> stalled =
-          loops.group().submit(() -> callOf("stalled", Duration.ofHours(1))).get();
       CompletableFuture<String> atWork =
           loops.group().submit(() -> callOf("at work", Duration.ofHours(1))).get();
+      CompletableFuture<String> stalled =
+          loops.group().submit(() -> callOf("stalled", Duration.ofHours(1))).get();
 
-      while (!stalled.isDone()) {
-        loops.group().submit(() -> callOf("at work", Duration.ofHours(1))).get();
-        Thread.sleep(1);
-      }
-
-      assertThat(stalled).isCompletedWithValue("spare");
+      assertThat(stalled).succeedsWithin(Duration.ofMinutes(1)).isEqualTo("spare");
       assertThat(atWork).isNotDone();
     }
   }
@@ -199,13 +211,13 @@ class HedgeTest {
           }
 
           @Override
-          public boolean isWorthRacing(String node) {
+          public boolean isWorthRacing(String node, long waited) {
             return worthRacing.test(node);
           }
 
           @Override
-          public boolean isWorthRacingEarly(String node, long askedAt, long now) {
-            return node.equals("stalled");
+          public long nextLook(long waited) {
+            return nodes.getFirst().equals("stalled") ? Patience.LEAST.toNanos() : Long.MAX_VALUE;
           }
 
           @Override
