@@ -159,8 +159,7 @@ public final class NodeJvm {
     // Netty would take a stack trace of one buffer in 128.
     options.add("-Dio.netty.leakDetection.level=disabled");
     if (overrides.stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
-      options.addAll(
-          collector(heapMibAfter(overrides, heapMib), cores, overrides.contains(WHOLE_HEAP)));
+      options.addAll(collector(heapMibAfter(overrides, heapMib), overrides.contains(WHOLE_HEAP)));
     }
     if (smallest) {
       // To fit in 256 MiB, do without the optimizing compiler and hand freed memory back.
@@ -205,13 +204,11 @@ public final class NodeJvm {
    * G1's pauses are a few milliseconds, and the collectors without pauses cost more CPU. See
    * journal/pauses.md.
    */
-  private static List<String> collector(long heapMib, int cores, boolean hasWholeHeap) {
+  private static List<String> collector(long heapMib, boolean hasWholeHeap) {
     if (heapMib <= SMALL_HEAP_MIB) {
       return List.of("-XX:+UseSerialGC");
     }
     List<String> options = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5"));
-    // Each of a pause's ten steps waits for every worker, so a core that is withheld stops all.
-    options.add("-XX:ParallelGCThreads=" + Math.max(2, cores / 4));
     if (heapMib >= LARGE_HEAP_MIB) {
       // Missing its goal, G1 would collect as often as it can, though most of a pause is fixed
       // cost, or a cost for each region.

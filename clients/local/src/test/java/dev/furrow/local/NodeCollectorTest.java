@@ -23,9 +23,9 @@ class NodeCollectorTest {
   @Test
   void onlyAHeapThatIsTakenAnywayIsMostlyYoung() {
     assertThat(NodeJvm.options(16_384, 8, List.of("-XX:+AlwaysPreTouch")))
-        .contains("-XX:G1NewSizePercent=60", "-XX:-G1UseAdaptiveIHOP", "-XX:ParallelGCThreads=2");
-    assertThat(NodeJvm.options(16_384, 32, List.of()))
-        .contains("-XX:G1NewSizePercent=30", "-XX:ParallelGCThreads=8")
+        .contains("-XX:G1NewSizePercent=60", "-XX:-G1UseAdaptiveIHOP");
+    assertThat(NodeJvm.options(16_384, 8, List.of()))
+        .contains("-XX:G1NewSizePercent=30")
         .doesNotContain("-XX:-G1UseAdaptiveIHOP");
   }
 }
