@@ -205,15 +205,23 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT jsonb_build_object('what', what, 'at', ceil(extract(epoch FROM clock_timestamp()) * 1000))
 $$;
 
+-- Each connector gets the heartbeats of all, and can't tell its own. So a heartbeat speaks for every
+-- publication under which its tables are followed.
+CREATE OR REPLACE FUNCTION furrow.covered(own name) RETURNS SETOF furrow.followed
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT f.* FROM furrow.followed f JOIN furrow.followed named USING (schema_name, table_name)
+  WHERE named.publication = own AND (f.publication = own OR f.publication IN (SELECT pubname FROM pg_publication))
+$$;
+
 -- The connector's heartbeat.action.query. A message's prefix is text in every encoding.
 CREATE OR REPLACE FUNCTION furrow.heartbeat(publication name DEFAULT 'dbz_publication')
 RETURNS pg_lsn LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   WITH seen AS MATERIALIZED (
-    SELECT schema_name, table_name, shape AS old,
+    SELECT f.publication, schema_name, table_name, shape AS old,
            furrow.shape(f.publication, schema_name, table_name) AS new
-    FROM furrow.followed f WHERE f.publication = heartbeat.publication),
+    FROM furrow.covered(heartbeat.publication) f),
   judged AS MATERIALIZED (
-    SELECT schema_name, table_name, old,
+    SELECT seen.publication, schema_name, table_name, old,
            CASE WHEN old -> 'id' = new -> 'id'
              THEN jsonb_set(new, '{columns}', (old -> 'columns') || (new -> 'columns'))
              ELSE new END AS shape,
@@ -222,16 +230,20 @@ RETURNS pg_lsn LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_te
     FROM seen)
   UPDATE furrow.followed f SET shape = j.shape, changes = f.changes || coalesce(j.changes, '{}')
   FROM judged j
-  WHERE (f.publication, f.schema_name, f.table_name)
-        = (heartbeat.publication, j.schema_name, j.table_name)
+  WHERE (f.publication, f.schema_name, f.table_name) = (j.publication, j.schema_name, j.table_name)
     AND (j.changes IS NOT NULL OR j.shape IS DISTINCT FROM j.old);
 
   -- The random part tells two histories apart, even while the clock is behind the last number.
   UPDATE furrow.last_beat SET previous = own,
     own = greatest(own, extract(epoch FROM clock_timestamp()) * 1e9) + 1 + (random() * 1e6)::bigint;
 
+  WITH newest AS (
+    SELECT schema_name, table_name, jsonb_object_agg(key, value ORDER BY value -> 'at') AS changes
+    FROM furrow.covered(heartbeat.publication) f, jsonb_each(changes)
+    WHERE f.publication = heartbeat.publication OR value ->> 'what' <> 'began to be followed'
+    GROUP BY schema_name, table_name)
   SELECT pg_logical_emit_message(true, jsonb_build_object(
-           'furrow', coalesce(jsonb_object_agg(schema_name || '.' || table_name, changes || (
+           'furrow', coalesce(jsonb_object_agg(schema_name || '.' || table_name, coalesce(newest.changes, '{}') || (
              -- A snapshot has such a column and a change does not, so this never ends.
              SELECT coalesce(jsonb_object_agg(key, furrow.change('was generated, and so in no change,')), '{}')
              FROM jsonb_each(shape -> 'columns') WHERE value -> 'is_generated' = 'true')), '{}'),
@@ -239,7 +251,8 @@ RETURNS pg_lsn LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_te
              SELECT jsonb_build_object('own', own, 'previous', previous, 'history',
                system_identifier || ' ' || left(pg_walfile_name(pg_current_wal_lsn()), 8))
              FROM furrow.last_beat, pg_control_system()))::text, '')
-  FROM furrow.followed f WHERE f.publication = heartbeat.publication;
+  FROM furrow.followed f LEFT JOIN newest USING (schema_name, table_name)
+  WHERE f.publication = heartbeat.publication;
 $$;
 
 -- Has the database log a table's whole rows, and the heartbeats report on it. A snapshot must follow.

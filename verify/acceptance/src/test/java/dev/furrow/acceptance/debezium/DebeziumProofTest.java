@@ -1,7 +1,6 @@
 package dev.furrow.acceptance.debezium;
 
 import static dev.furrow.acceptance.debezium.Pipeline.eventually;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.acceptance.TestCluster;
@@ -12,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -40,12 +38,7 @@ class DebeziumProofTest {
   @BeforeAll
   static void follow() {
     settings = PIPELINE.settings("db", "bank");
-    settings.putAll(
-        Map.of(
-            "signal.enabled.channels", "kafka",
-            "signal.kafka.topic", "signals",
-            "signal.kafka.bootstrap.servers", PIPELINE.broker.address(),
-            "signal.poll.interval.ms", "200"));
+    settings.putAll(PIPELINE.openSignals());
     payments = new Payments(PIPELINE, "bank", "payments");
     instalments = new Payments(PIPELINE, "bank", "instalments");
     recreated = new Payments(PIPELINE, "bank", "recreated");
@@ -53,7 +46,6 @@ class DebeziumProofTest {
         """
         ALTER TABLE @ ADD n int DEFAULT 1, DROP CONSTRAINT own_key, ADD PRIMARY KEY (id, n);
         INSERT INTO @ SELECT id, borrower, at, 7, note, 2 FROM @ WHERE id = 2""");
-    PIPELINE.broker.createTopic("signals", 1);
     PIPELINE.broker.createTopic("db.message", 3);
     for (Payments table : List.of(payments, instalments, recreated)) {
       PIPELINE.broker.createTopic(table.topic(settings), 2);
@@ -87,14 +79,14 @@ class DebeziumProofTest {
   @Order(3)
   @Test
   void aDatabaseThatWentBackWhileTheNodeWasDownIsMarkedUntilASnapshot() {
-    send("db.message", "no heartbeat");
+    PIPELINE.send("db.message", "no heartbeat");
     PIPELINE.cluster.nodes().kill("n1");
     // As in a copy of the disk from some heartbeats ago.
     payments.sql("UPDATE furrow.last_beat SET own = own - 5e9; SELECT furrow.heartbeat()");
     PIPELINE.cluster.nodes().startMissing();
     assertBroken(payments, "does not follow the one before");
 
-    snapshot("");
+    PIPELINE.snapshot("");
     for (Payments table : List.of(payments, instalments, recreated)) {
       table.assertEqualsSql(Times.wallClock());
     }
@@ -103,12 +95,12 @@ class DebeziumProofTest {
   @Order(4)
   @Test
   void aSnapshotWithAFilterIsMarked() {
-    snapshot(
+    PIPELINE.snapshot(
         ", 'additional-conditions': [{'data-collection': 'bank.payments', 'filter': 'SELECT * FROM bank.payments WHERE borrower = 2'}]");
     eventually().untilAsserted(() -> assertBroken(payments, "if it had a filter"));
     instalments.assertEqualsSql(Times.wallClock());
 
-    snapshot("");
+    PIPELINE.snapshot("");
     payments.assertEqualsSql(Times.wallClock());
   }
 
@@ -127,7 +119,7 @@ class DebeziumProofTest {
   void aTruncationThatAnEditedConnectorDropsIsMarked() {
     runWithout("skipped.operations");
     payments.awaitWatermark(Times.wallClock());
-    snapshot("");
+    PIPELINE.snapshot("");
     payments.assertEqualsSql(Times.wallClock());
     payments.sql("TRUNCATE @");
 
@@ -153,21 +145,6 @@ class DebeziumProofTest {
     PIPELINE.stop("db");
     PIPELINE.connect.callUntilTaken("PUT", "/connectors/db/config", edited);
     PIPELINE.connect.callUntilTaken("PUT", "/connectors/db/resume", Map.of());
-  }
-
-  private static void snapshot(String more) {
-    String signal =
-        "{'type': 'execute-snapshot', 'data': {'data-collections': ['bank.*'], 'type': 'blocking'%s}}"
-            .formatted(more)
-            .replace('\'', '"');
-    send("signals", signal);
-  }
-
-  private static void send(String topic, String value) {
-    try (var producer = PIPELINE.broker.producer(Map.of())) {
-      Futures.await(
-          producer.send(new ProducerRecord<>(topic, "db".getBytes(UTF_8), value.getBytes(UTF_8))));
-    }
   }
 
   private static void recreate(String topic) {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -68,5 +69,29 @@ class HeartbeatScriptTest {
 
     String changes = database.sql("SELECT changes FROM furrow.followed").getFirst();
     assertThat(changes).contains(report == null ? "{}" : report);
+  }
+
+  @Test
+  void aHeartbeatSpeaksForTheOtherPublicationsOfItsTables() {
+    database.sql("DROP SCHEMA IF EXISTS furrow CASCADE; SET ROLE owner;" + script);
+    database.sql(script);
+    database.sql(
+        """
+        CREATE TABLE twice (id int PRIMARY KEY); CREATE PUBLICATION own FOR TABLE twice;
+        SELECT furrow.follow('twice'); SELECT furrow.vouch('twice'); SELECT furrow.follow('twice', 'own');
+        SELECT pg_create_logical_replication_slot('beats', 'test_decoding')""");
+    assertThat(nextHeartbeat()).contains("\"public.twice\": {}");
+
+    database.sql("ALTER PUBLICATION own DROP TABLE twice; ALTER PUBLICATION own ADD TABLE twice");
+    assertThat(nextHeartbeat()).contains("had its publication altered");
+  }
+
+  private static String nextHeartbeat() {
+    return database
+        .sql(
+            """
+            SELECT furrow.heartbeat();
+            SELECT data FROM pg_logical_slot_get_changes('beats', NULL, NULL) WHERE data LIKE 'message:%'""")
+        .getLast();
   }
 }

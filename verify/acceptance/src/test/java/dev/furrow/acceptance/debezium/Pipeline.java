@@ -1,5 +1,6 @@
 package dev.furrow.acceptance.debezium;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
 import dev.furrow.acceptance.TestCluster;
@@ -21,6 +22,7 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.awaitility.core.ConditionFactory;
@@ -118,6 +120,32 @@ final class Pipeline implements BeforeAllCallback, AfterEachCallback, AfterAllCa
     database.sql("SELECT pg_drop_replication_slot('%s')".formatted(name));
     connect.callUntilTaken("PUT", "/connectors/" + name + "/resume", Map.of());
     awaitStreaming(name);
+  }
+
+  /** Creates a topic of signals, and returns the settings with which a connector reads it. */
+  Map<String, String> openSignals() {
+    broker.createTopic("signals", 1);
+    return Map.of(
+        "signal.enabled.channels", "kafka",
+        "signal.kafka.topic", "signals",
+        "signal.kafka.bootstrap.servers", broker.address(),
+        "signal.poll.interval.ms", "200");
+  }
+
+  /** Asks the connector {@code db} for a blocking one of the schema {@code bank}. */
+  void snapshot(String more) {
+    String signal =
+        "{'type': 'execute-snapshot', 'data': {'data-collections': ['bank.*'], 'type': 'blocking'%s}}"
+            .formatted(more)
+            .replace('\'', '"');
+    send("signals", signal);
+  }
+
+  void send(String topic, String value) {
+    try (var producer = broker.producer(Map.of())) {
+      Futures.await(
+          producer.send(new ProducerRecord<>(topic, "db".getBytes(UTF_8), value.getBytes(UTF_8))));
+    }
   }
 
   /** Starts a second broker for a topic, and returns the cable through which clients reach it. */

@@ -239,7 +239,10 @@ final class Prover {
     if (unsettled == null) {
       surroundings.record(found, committedAt);
     } else {
-      hole = new Hole(found, next == null ? beat.committedAt() : next.previousAt(), committedAt);
+      // The numbers stay ahead for a while after a fast clock is put right.
+      long lastMadeAt =
+          Math.min(beat.committedAt(), next == null ? Times.NEVER : next.previousAt());
+      hole = new Hole(found, lastMadeAt, committedAt);
     }
   }
 

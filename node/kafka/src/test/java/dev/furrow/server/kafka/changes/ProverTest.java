@@ -112,6 +112,16 @@ class ProverTest implements Prover.Surroundings {
   }
 
   @Test
+  void aProofBeginsThoughTheDatabasesClockWasFastAMomentAgo() {
+    link += Times.MINUTE * 1_000;
+    prover = new Prover(this, _ -> true);
+    snapshot();
+    beat(12);
+
+    assertThat(breaks).isEmpty();
+  }
+
+  @Test
   void aTopicThatLacksRowsOfItsSnapshotBreaksItBeyondThatSnapshot() {
     rowsInTopic = 2;
     long start = snapshot();
