@@ -761,3 +761,4 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [2226](bugs/2226-last-disk-stops-at-any-model.md) | The last disk stopped at any lost split, model or gate result |
 | [2227](bugs/2227-padded-key-below-a-padded-header.md) | A padded key lost its spaces if the header was padded too |
 | [2228](bugs/2228-first-process-loses-decisions-unaudited.md) | A node's first process could lose decisions with its disk, and leave no audit entry |
+| [2229](bugs/2229-losses-that-were-weighed-and-left.md) | Losses and unmarked answers that were weighed and left |
