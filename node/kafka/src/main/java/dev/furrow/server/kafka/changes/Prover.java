@@ -86,6 +86,11 @@ final class Prover {
   private long sentAt = Times.BEGINNING;
   private long committedAt = Times.BEGINNING;
   private long lead;
+
+  /** The most that the lead may be since it last leapt, until the delays are steady again. */
+  private long greatestLead;
+
+  private int steadyBeats;
   private long snapshotAt = Times.BEGINNING;
   private long snapshotEndedAt = Times.BEGINNING;
   private @Nullable Hole hole;
@@ -171,7 +176,7 @@ final class Prover {
 
   /** The connector has sent all that was committed by this time. */
   long through(Heartbeat beat) {
-    return Math.min(beat.committedAt() - lead, beat.sentAt());
+    return Math.min(beat.committedAt() - Math.max(lead, greatestLead), beat.sentAt());
   }
 
   /**
@@ -312,6 +317,14 @@ final class Prover {
   private void followClocks(Heartbeat beat) {
     long delay = beat.sentAt() - beat.committedAt();
     boolean wasPutBack = sentAt == Times.BEGINNING || beat.committedAt() + SMALL_STEP < committedAt;
+    steadyBeats = Math.abs(delay + lead) < SMALL_STEP / 2 ? steadyBeats + 1 : 0;
+    long assumed = Math.max(lead, greatestLead);
+    if (wasPutBack || steadyBeats >= PROMPT_BEATS) {
+      greatestLead = 0;
+    } else if (-delay > assumed + SMALL_STEP) {
+      // A backlog hides a part of the leap, so it may have been made just after the one before.
+      greatestLead = assumed + beat.committedAt() - committedAt;
+    }
     long kept = wasPutBack ? 0 : lead - Math.max(0, beat.sentAt() - sentAt) / LEAD_DECAY;
     lead = Math.max(0, Math.max(kept, -delay));
     sentAt = beat.sentAt();
@@ -362,6 +375,7 @@ final class Prover {
       }
     }
     lead = Math.max(0, beat.committedAt() - beat.sentAt());
+    greatestLead = 0;
     snapshotAt = start;
     snapshotEndedAt = snapshot.endsAt();
     inherited = null;

@@ -182,6 +182,22 @@ class ProverTest implements Prover.Surroundings {
   }
 
   @Test
+  void aClockThatLeapsAsABacklogBeginsHidesNoneOfIt() {
+    databaseLead = Times.MINUTE;
+    Heartbeat made = make();
+    long madeAt = now;
+    now += 20 * Times.SECOND;
+    Heartbeat late = sentNow(made);
+    prover.take(late, snapshot);
+    assertThat(prover.through(late)).isBetween(madeAt - 2 * Times.SECOND, madeAt);
+
+    beat(12);
+    Heartbeat prompt = sentNow(make());
+    prover.take(prompt, snapshot);
+    assertThat(prover.through(prompt)).isGreaterThanOrEqualTo(now);
+  }
+
+  @Test
   void aConnectorsClockThatGoesBackBreaksItBeyondTheSnapshotThatFollows() {
     connectorLead = -Times.MINUTE;
     long start = snapshot();
