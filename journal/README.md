@@ -29,6 +29,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [monitors](monitors.md) | Monitors |
 | | [debezium-envelope](debezium-envelope.md) | Reading Debezium's envelope |
 | | [change-feed-proof](change-feed-proof.md) | A change feed is current only while it is proved |
+| | [whole-transactions](whole-transactions.md) | A change feed shows whole transactions |
 | | [unlogged-changes](unlogged-changes.md) | Changes that a database does not log |
 | | [flattened-feeds](flattened-feeds.md) | Retiring flattened change feeds |
 | Cluster | [timeline](timeline.md) | One Raft group as the clock, and a feed |
@@ -752,6 +753,15 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1960](bugs/1960-filler-floods-the-cache.md) | A large load pushed other views' rows out of the cache |
 | [1970](bugs/1970-busy-door-refuses-what-could-wait.md) | A busy node refused plain callers that could have waited |
 | [1971](bugs/1971-takeover-cuts-the-loops.md) | Taking partitions over cut the loops to a sixth |
+| [1980](bugs/1980-transaction-shows-in-part.md) | A change feed showed a transaction in part |
+| [1981](bugs/1981-defaults-for-nulls.md) | An edited connector sent defaults for nulls |
+| [1982](bugs/1982-mysql-restore-unseen.md) | A restore of MySQL, and its filtered snapshots, went unnoticed |
+| [1983](bugs/1983-mysql-stays-stale.md) | Neither a TRUNCATE nor a blocking snapshot ended a MySQL table's staleness |
+| [1984](bugs/1984-twin-lacks-a-field.md) | The wrong one of two rows with one id stayed |
+| [1985](bugs/1985-zone-law-keeps-deleted-rows.md) | A zone's new rules kept deleted rows |
+| [1986](bugs/1986-another-publications-heartbeat.md) | Another publication's heartbeats vouched for a table |
+| [1987](bugs/1987-clock-leaps-in-a-backlog.md) | A database's clock that leapt hid a backlog, and broke a new table |
+| [1988](bugs/1988-lag-after-a-snapshot.md) | A change feed lagged for seconds after a short snapshot |
 | [2220](bugs/2220-recovery-before-a-leap-is-not-backed-up.md) | A cluster that was recovered from before a leap of time was not backed up |
 | [2221](bugs/2221-streamed-correction-erases-a-value.md) | A streamed correction erased the optional value that it left out |
 | [2222](bugs/2222-second-key-scores-as-zeros.md) | A score with a mistyped second key counted zeros |

@@ -10,7 +10,8 @@ A mirror's watermark moves only while an unbroken proof reaches from a snapshot 
 | Part | Holds | Where |
 |---|---|---|
 | The start | A snapshot whose rows are all in the topic, by the count in its notification | `SnapshotAudit`, `Prover.settle` |
-| The chain | Each heartbeat names the one before, and the server and timeline | `furrow.last_beat`, `Prover.checkLink` |
+| The chain | Each heartbeat names the one before, and the server and timeline | `furrow.last_beat`, `Envelope.linkInRow`, `Prover.checkLink` |
+| Nulls | A converter that had kept a heartbeat's null still does. | `Prover.checkNulls` |
 | The order | All goes by when the connector sent it. A heartbeat that shows that clock going back is a break. | `Prover.checkClock` |
 | Unlogged changes | A report is dated by the first heartbeat that carried it. | `Prover.dateOf`, `UnloggedChanges` |
 | A snapshot's rows | No shard gets one before the news of its snapshot. One without a notification is a break. | `ConnectorWatch.awaitSnapshotOf` |
@@ -20,7 +21,7 @@ A mirror's watermark moves only while an unbroken proof reaches from a snapshot 
 | Truncations | PostgreSQL's heartbeats report each, and one that the topic lacks is a break. | `Prover.checkTruncation` |
 | Untried databases | A table of Oracle's or SQL Server's has an accepted gap until its owner closes that. | `ProofStore.doubtUntriedQuery` |
 | Settings and statements | A connector's setting and a statement of MySQL's pass only if they are known to be harmless. | `HarmlessSettings`, `ConnectorScope`, `Statement` |
-| Between two states | A shard marks its values from the start of a reset to the end of its sweep. | `ResetEffect` |
+| Between two states | A shard gets [whole transactions](whole-transactions.md). It marks its values if not, and from the start of a reset to the end of its sweep. | `ChangeGate`, `ResetEffect` |
 
 A **break** (`FeedBreak`) is a gap of cause `broken`, with the connector's time of the place. Only a reset that was sent later closes it, or `furrow gaps close`. Finding it again opens nothing, so any reader may repeat the check.
 The **place** up to which the heartbeats are checked (`FeedProof`) is in the registry too, with their offsets. It is stored after each snapshot and every five minutes, and a reader that starts checks the rest again.
@@ -64,16 +65,14 @@ A hole in the chain across a snapshot is judged likewise: a new slot's last lost
 
 | What | Notes |
 |---|---|
-| A value that the database never had, for a moment | A row that moves, a transaction over several partitions, and a reload whose rows are read before the `TRUNCATE` in another partition. The cure is to show changes a heartbeat at a time on all shards, as a load is published. A value needs only its own shard to be whole, so one reader for all partitions that ends its writes between transactions may do. Not tried. `MirrorRowsTest` has it as a known bug. |
-| `before` must match the stored row | Not built. `MirrorAppender` has both digests, but knows neither whether all earlier changes are read, nor whether a row was stored before a field was added. |
-| A blocking snapshot with a filter | No record shows it, so it still passes in MySQL, and as the snapshot that closes a gap. The heartbeat could count the table's rows on request. |
-| A connector that is edited after the apply | Only a dropped `TRUNCATE` shows. A heartbeat that changes a probe row could show defaults for nulls, and other dropped operations. |
-| A chain for MySQL and MariaDB | Their heartbeat's row has a `before`, which should equal the last `after`. |
+| Two shards at one instant | See [whole transactions](whole-transactions.md#across-shards). |
+| `before` must match the stored row | Not built, and only thought through. Values differ soundly after an added field, a purged key, a vouched migration, and wherever a snapshot spells a value unlike the log. A `before` with no row at all is safer, but also follows a reject that was dated ahead and then discarded. Either finds a loss only once that row changes again. |
+| A blocking snapshot with a filter | No record shows it, so it still passes as the snapshot that closes a gap or follows a migration. The heartbeat could count the table's rows on request. |
+| A connector that is edited after the apply | A dropped `TRUNCATE` and defaults for nulls show. Other skipped operations, masks and lists of tables would need a probe row in the table itself. |
 | A copy of the disk from between the last heartbeat and a change | The chain is whole and the timeline the same, and under a second of changes is lost. |
-| Renumbering in a backlog across a topic's growth | Rows that share an id are counted in the order of reading. If the newer of two is rejected, the next deletion is taken for the older's. |
-| New rules of a time zone | They move rows as a new `time_zone` does, and open no gap. |
+| Renumbering in a backlog across a topic's growth | Rows that share an id are counted in the order of sending, or of reading if their transaction outgrows its room. If the newer of two is rejected, the next deletion is taken for the older's. |
 | Gaps of other causes | They still close by comparing the connector's clock with the cluster's. |
 | An allow-list of PostgreSQL's statements | `postgres-heartbeat.sql` still compares the catalogs for what is known to be bad. An event trigger gets no parsed statement in SQL, so it could only count every `ALTER TABLE`. |
-| MySQL's rollback of a prepared XA transaction | No record shows it. The heartbeat's query could watch a counter in `performance_schema`. Not tried. |
+| MySQL's prepared XA transactions | They count before they commit. The reference's second query [reports a rollback](bugs/1982-mysql-restore-unseen.md), but `apply` does not ask for it. |
 | MariaDB 11.4 and later | Said to give no positions within a transaction. Changes at one position go by their sending, but their order against a `TRUNCATE` has not been run. |
-| A seeded test with real PostgreSQL, MySQL and MariaDB | `DebeziumProofTest` has fixed cases, on PostgreSQL. |
+| A seeded test with real MySQL and MariaDB | `DebeziumDrawTest` draws on PostgreSQL alone. |
