@@ -44,6 +44,7 @@ public final class Crew implements EventExecutorChooserFactory {
     private final Rota.Post post;
     private final Rounds rounds;
     private final Runnable answer;
+    private volatile Runnable onStall = () -> {};
 
     private Member(Crew crew, IoEventLoop loop, Rota.Post post, IoHandler handler) {
       this.crew = crew;
@@ -60,6 +61,25 @@ public final class Crew implements EventExecutorChooserFactory {
     /** With the number of jobs that await their first turn. */
     public void report(Load load, int waiting, long now) {
       post.report(load, waiting, now);
+    }
+
+    public void noteJobs(boolean hasAny) {
+      post.noteJobs(hasAny);
+    }
+
+    /** A free loop runs this when it finds that this one has jobs, and has stalled. */
+    public void onStall(Runnable takeJobs) {
+      onStall = takeJobs;
+    }
+
+    void relieveStalled(long now) {
+      for (Member other : crew.members) {
+        switch (other.equals(this) ? Rota.Finding.NOTHING : post.examine(other.post, now)) {
+          case NOTHING -> {}
+          case SILENT -> other.rounds.wakeup();
+          case STALLED -> other.onStall.run();
+        }
+      }
     }
 
     /** For work that came in here: this loop, unless it is behind and another is free. */

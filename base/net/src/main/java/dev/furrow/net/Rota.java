@@ -42,6 +42,16 @@ final class Rota {
   /** It watches each loop further back so much less closely, for when several stall at once. */
   private static final double FADING = 0.25;
 
+  /** A loop with jobs is prodded once it has begun no round for so long, and then has as long. */
+  static final long SILENCE_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** What one loop finds of another. */
+  enum Finding {
+    NOTHING,
+    SILENT,
+    STALLED
+  }
+
   static final long LATELY_NANOS = Duration.ofMillis(100).toNanos();
 
   private final List<Post> posts;
@@ -80,6 +90,10 @@ final class Rota {
     private volatile int waiting;
     private volatile long behindAt;
     private volatile long taken;
+    private volatile boolean hasJobs;
+    private volatile long roundAt;
+    private volatile long proddedAt;
+    private boolean hasProdded;
     private volatile boolean leftSome;
 
     /** It knows of sockets that may be ready, and can't be sure that anybody else does. */
@@ -95,6 +109,8 @@ final class Rota {
     private Post(int place, long now) {
       this.place = place;
       behindAt = now - LATELY_NANOS;
+      roundAt = now;
+      proddedAt = now;
       tookAt = now;
       nappedAt = now;
     }
@@ -116,6 +132,7 @@ final class Rota {
 
     /** How many sockets to take in this round. Unless that is none, {@link #took} follows. */
     int toTake(long now) {
+      roundAt = now;
       if (place >= allowed) {
         owesALook = false;
         leftSome = false;
@@ -214,6 +231,31 @@ final class Rota {
       }
     }
 
+    /** Whether it has requests that wait for their turn or the disk. */
+    void noteJobs(boolean hasAny) {
+      if (hasJobs != hasAny) {
+        hasJobs = hasAny;
+      }
+    }
+
+    /** A silent loop may only be asleep, so it must be woken. A stalled one is found so once. */
+    Finding examine(Post other, long now) {
+      long lastRound = other.roundAt;
+      if (load != Load.FREE || place >= allowed || !other.hasJobs || now - lastRound < SILENCE_NANOS) {
+        return Finding.NOTHING;
+      }
+      if (other.proddedAt - lastRound <= 0) {
+        other.proddedAt = now;
+        hasProdded = true;
+        return Finding.SILENT;
+      }
+      if (now - other.proddedAt < SILENCE_NANOS) {
+        return Finding.NOTHING;
+      }
+      other.hasJobs = false;
+      return Finding.STALLED;
+    }
+
     /** Whether another loop has had time to spare lately. */
     boolean hasReserves(long now) {
       for (int other = allowed - 1; other >= 0; other--) {
@@ -234,7 +276,9 @@ final class Rota {
       nap = Math.clamp((long) wanted, SHORTEST_NAP_NANOS, Math.min(2 * nap, LONGEST_NAP_NANOS));
       nappedAt = now;
       seenBeforeNap = seen;
-      return nap;
+      long next = hasProdded ? SILENCE_NANOS : nap;
+      hasProdded = false;
+      return next;
     }
   }
 

@@ -23,6 +23,7 @@ final class Rounds implements IoHandler {
   private final @Nullable SharedSockets sockets;
   private EpollSet.@Nullable Events room;
   private @Nullable IoRegistration signal;
+  private long examinedAt = System.nanoTime();
 
   Rounds(IoHandler own, Crew.Member member, Rota.Post post, @Nullable SharedSockets sockets) {
     this.own = own;
@@ -79,6 +80,10 @@ final class Rounds implements IoHandler {
       }
     }
     member.wake(post.callForSockets(now));
+    if (now - examinedAt >= Rota.SILENCE_NANOS) {
+      examinedAt = now;
+      member.relieveStalled(now);
+    }
     return events;
   }
 

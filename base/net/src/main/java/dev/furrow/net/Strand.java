@@ -20,11 +20,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one connection has in place of an event loop. It belongs to one of its {@link Crew}'s loops
- * while something is under way on it, and otherwise to none, so that the next to find work for it
+ * while that reads it or has tasks for it, and otherwise to none, so that the next to find work for it
  * can do that work.
  *
  * <p>Invariant: the holder changes only when no hold is left. Each task that waits is a hold, and
@@ -40,10 +39,6 @@ public final class Strand extends AbstractEventLoop implements IoEventLoop {
 
   /** The holder's place in the high half, and the number of holds in the low. */
   private final AtomicLong state = new AtomicLong();
-
-  private final Runnable release = this::release;
-  private long heldSince;
-  private @Nullable Runnable afterMoving;
 
   Strand(Crew crew) {
     super(crew.group());
@@ -87,68 +82,20 @@ public final class Strand extends AbstractEventLoop implements IoEventLoop {
     }
   }
 
-  /** Keeps it on this loop, which must have it, until {@link #releaseAfterThisTask}. */
-  public void hold() {
-    requireHolder();
-    state.incrementAndGet();
-  }
-
-  public void releaseAfterThisTask() {
-    requireHolder();
-    holderIn(state.get()).loop().execute(release);
+  /** Runs the task now if this is one of the crew's loops and no other has the strand, else soon. */
+  public void dispatch(Runnable task) {
+    Member near = crew.nearest();
+    if (near.loop().inEventLoop() && tryHold(near)) {
+      runAndRelease(task);
+    } else {
+      execute(task);
+    }
   }
 
   /** Call it on the holder, which may touch nothing of the connection's afterwards. */
   void release() {
-    if (holdsIn(state.get()) == 1) {
-      heldSince = 0;
-      if (afterMoving instanceof Runnable next) {
-        move(next);
-        return;
-      }
-    }
     long before = state.getAndDecrement();
     assert holdsIn(before) > 0;
-  }
-
-  /**
-   * Whether it has long been held without a break, by a loop that is behind while another is not.
-   * Only the holder may ask.
-   */
-  public boolean isStuckOnABusyLoop() {
-    Member holder = holderIn(state.get());
-    if (!holder.isBehind() || crew.sockets() == null) {
-      return false;
-    }
-    long now = System.nanoTime();
-    heldSince = heldSince == 0 ? now : heldSince;
-    return now - heldSince > Rota.LATELY_NANOS && holder.hasReserves();
-  }
-
-  /** Once nothing holds it, runs the task on another loop, if one is free. */
-  public void moveOn(Runnable task) {
-    requireHolder();
-    afterMoving = task;
-  }
-
-  public boolean isMoving() {
-    return afterMoving != null;
-  }
-
-  /** The last hold passes to the task. */
-  private void move(Runnable task) {
-    long seen = state.get();
-    Member here = holderIn(seen);
-    Member next = here.helper() instanceof Member free ? free : here;
-    afterMoving = null;
-    boolean isAlone = holdsIn(seen) == 1 && state.compareAndSet(seen, firstHoldBy(next));
-    runHeld(isAlone ? next : here, task);
-  }
-
-  private void requireHolder() {
-    if (!inEventLoop()) {
-      throw new IllegalStateException("this thread does not hold the strand");
-    }
   }
 
   @Override
@@ -159,10 +106,7 @@ public final class Strand extends AbstractEventLoop implements IoEventLoop {
 
   @Override
   public void execute(Runnable task) {
-    runHeld(holdFor(crew.nearest()), task);
-  }
-
-  private void runHeld(Member holder, Runnable task) {
+    Member holder = holdFor(crew.nearest());
     try {
       holder.loop().execute(() -> runAndRelease(task));
     } catch (RejectedExecutionException ended) {
@@ -187,7 +131,7 @@ public final class Strand extends AbstractEventLoop implements IoEventLoop {
   /** A timer is no hold. It rings on the loop where it was set, which passes it on if need be. */
   @Override
   public <V> ScheduledFuture<V> schedule(Callable<V> task, long delay, TimeUnit unit) {
-    return new Alarm<>(task, crew.nearest(), delay, unit);
+    return new Alarm<>(task, delay, unit);
   }
 
   @SuppressWarnings("ComparableType") // As in any Delayed.
@@ -195,18 +139,10 @@ public final class Strand extends AbstractEventLoop implements IoEventLoop {
     private final Callable<V> task;
     private final ScheduledFuture<?> timer;
 
-    Alarm(Callable<V> task, Member keeper, long delay, TimeUnit unit) {
+    Alarm(Callable<V> task, long delay, TimeUnit unit) {
       super(Strand.this);
       this.task = task;
-      timer = keeper.loop().schedule(() -> ring(keeper), delay, unit);
-    }
-
-    private void ring(Member keeper) {
-      if (tryHold(keeper)) {
-        runAndRelease(this::runUnlessCancelled);
-      } else {
-        execute(this::runUnlessCancelled);
-      }
+      timer = crew.nearest().loop().schedule(() -> dispatch(this::runUnlessCancelled), delay, unit);
     }
 
     /** The holder may have cancelled it while it was on its way there. */
@@ -239,7 +175,7 @@ public final class Strand extends AbstractEventLoop implements IoEventLoop {
 
   @Override
   public Future<IoRegistration> register(IoHandle handle) {
-    requireHolder();
+    assert inEventLoop();
     if (!(crew.sockets() instanceof SharedSockets shared)) {
       return holderIn(state.get()).loop().register(handle);
     }

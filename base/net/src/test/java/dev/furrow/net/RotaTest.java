@@ -5,6 +5,7 @@ import static dev.furrow.net.Rota.PATIENCE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.net.Crew.Load;
+import dev.furrow.net.Rota.Finding;
 import dev.furrow.net.Rota.Post;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,6 +160,26 @@ class RotaTest {
     assertThat(first.callForAJob()).isNull();
     assertThat(first.hasReserves(now)).isFalse();
     assertThat(round(first)).isEqualTo(3);
+  }
+
+  @Test
+  void aLoopWithJobsHasStalledOnlyIfProddingDoesNotWakeIt() {
+    now += 10 * MILLI;
+    assertThat(second.examine(first, now)).isEqualTo(Finding.NOTHING);
+    first.noteJobs(true);
+    assertThat(second.examine(first, now)).isEqualTo(Finding.SILENT);
+    assertThat(second.nextNap(now)).isEqualTo(Rota.SILENCE_NANOS);
+    round(first);
+
+    now += 10 * MILLI;
+    assertThat(second.examine(first, now)).isEqualTo(Finding.SILENT);
+    assertThat(third.examine(first, now)).isEqualTo(Finding.NOTHING);
+
+    now += Rota.SILENCE_NANOS;
+    second.report(Load.BEHIND, 5, now);
+    assertThat(second.examine(first, now)).as("to a busy loop").isEqualTo(Finding.NOTHING);
+    assertThat(third.examine(first, now)).isEqualTo(Finding.STALLED);
+    assertThat(third.examine(first, now)).isEqualTo(Finding.NOTHING);
   }
 
   @Test

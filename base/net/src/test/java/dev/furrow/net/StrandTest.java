@@ -2,7 +2,6 @@ package dev.furrow.net;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
@@ -73,7 +72,6 @@ class StrandTest {
     run(1, strand::release);
     assertThat(isSoOn(1, strand::inEventLoop)).isFalse();
     assertThat(placeOfATaskFrom(2)).isEqualTo(2);
-    assertThatThrownBy(strand::hold).isInstanceOf(IllegalStateException.class);
   }
 
   @Test
@@ -103,18 +101,21 @@ class StrandTest {
   }
 
   @Test
-  void itMovesOnOnlyWhenItsLastHoldEnds() throws Exception {
-    CompletableFuture<Integer> movedTo = new CompletableFuture<>();
-    holdOn(0);
-    holdOn(0);
-    run(0, () -> strand.moveOn(() -> movedTo.complete(place())));
+  void aTaskRunsAtOnceUnlessAnotherLoopHasTheStrand() throws Exception {
+    List<Integer> places = new CopyOnWriteArrayList<>();
+    Runnable task = () -> places.add(place());
+    Callable<Boolean> runsAtOnce =
+        () -> {
+          strand.dispatch(task);
+          return places.contains(place());
+        };
+    assertThat(isSoOn(0, runsAtOnce)).isTrue();
 
-    run(0, strand::release);
-    assertThat(placeOfATaskFrom(2)).isZero();
-    assertThat(movedTo).isNotDone();
+    holdOn(1);
+    assertThat(isSoOn(2, runsAtOnce)).isFalse();
+    run(1, strand::release);
 
-    run(0, strand::release);
-    assertThat(movedTo.get()).isEqualTo(1);
+    assertThat(places).containsExactly(0, 1);
   }
 
   @Test
@@ -134,9 +135,6 @@ class StrandTest {
             () -> {
               unguarded[0] += strand.inEventLoop() ? 1 : 0;
               own.add(number);
-              if (number % 7 == 0) {
-                strand.moveOn(() -> {});
-              }
               done.countDown();
             };
         crew.loopAt(place).execute(() -> strand.execute(task));

@@ -8,20 +8,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds who is behind one connection's requests. */
+/** Finds who is behind one connection's requests. Any thread may ask. */
 final class Authenticator {
   private static final Actor ANONYMOUS = new Actor("(anonymous)", "(anonymous)", Set.of());
 
+  /**
+   * @param passed what the header has passed, if that holds for as long as the catalog's edition
+   */
+  private record Seen(
+      String header, String hash, @Nullable Access passed, Actor actor, long edition) {}
+
   private final Tokens tokens;
   private final Consumer<String> onFirstTeam;
-  private boolean hasTeam;
-  private @Nullable String lastHeader;
-  private String lastHash = "";
-
-  // What the last header passed, and the edition of the catalog for which that holds.
-  private @Nullable Access passed;
-  private Actor passedAs = ANONYMOUS;
-  private long passedIn;
+  private volatile @Nullable Seen last;
 
   Authenticator(Tokens tokens, Consumer<String> onFirstTeam) {
     this.tokens = tokens;
@@ -32,31 +31,31 @@ final class Authenticator {
     if (route.access.equals(Access.PUBLIC)) {
       return ANONYMOUS;
     }
-    boolean isNew = header == null || !header.equals(lastHeader);
+    Seen earlier = last;
+    Seen same = earlier != null && earlier.header.equals(header) ? earlier : null;
     long edition = tokens.edition();
-    if (!isNew && route.access.equals(passed) && edition == passedIn && tokens.isInTouch()) {
-      return passedAs;
+    if (same != null
+        && route.access.equals(same.passed)
+        && edition == same.edition
+        && tokens.isInTouch()) {
+      return same.actor;
     }
-    passed = null;
-    String hash = isNew ? Tokens.hashOf(header) : lastHash;
+    String hash = same == null ? Tokens.hashOf(header) : same.hash;
     Actor actor = tokens.actorOf(hash, header);
     if (!route.givesOwnView || !actor.administrator()) {
       tokens.requireInTouch();
     }
-    if (isNew) {
+    if (same == null) {
       // A token's connections share these, so that they stay in the processor's caches.
-      lastHash = hash.intern();
-      lastHeader = Objects.requireNonNull(header).intern();
+      same = new Seen(Objects.requireNonNull(header).intern(), hash.intern(), null, actor, edition);
+      last = same;
     }
-    if (!hasTeam) {
-      hasTeam = true;
+    if (earlier == null) {
       onFirstTeam.accept(actor.team());
     }
     tokens.check(route.access, actor, header);
     if (tokens.neverExpires(hash)) {
-      passed = route.access;
-      passedAs = actor;
-      passedIn = edition;
+      last = new Seen(same.header, same.hash, route.access, actor, edition);
     }
     return actor;
   }

@@ -270,36 +270,53 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
 
   private void start(Exchange exchange) {
     if (exchange.route().runsOnLoop) {
-      LoopQueue queue = LoopQueue.ofThisLoop();
-      strand.hold(); // The request must leave by the door through which it came.
-      queue.add(exchange.pass().ticket(), () -> enter(queue, exchange));
+      queue(exchange);
     } else {
-      run(exchange);
+      Futures.attempt(() -> dispatch(exchange))
+          .whenComplete(
+              (answer, failure) ->
+                  strand.dispatch(() -> guard(() -> end(exchange, answer, failure))));
     }
   }
 
-  private void enter(LoopQueue queue, Exchange exchange) {
+  /** From here until it ends, the request is off the strand, and so holds up no other loop. */
+  private void queue(Exchange exchange) {
+    LoopQueue queue = LoopQueue.ofThisLoop();
     Ticket ticket = exchange.pass().ticket();
-    if (ticket.wasShed()) {
-      guard(() -> end(exchange, shedding(exchange), null));
-    } else if (ticket.whyEnded() instanceof FurrowException ended) {
-      guard(() -> end(exchange, null, ended));
+    Runnable turn = () -> enter(queue, exchange, ticket);
+    if (exchange.mayStartOver()) {
+      queue.add(ticket, turn, () -> startOver(exchange));
     } else {
-      exchange.enter(queue);
-      run(exchange);
+      queue.add(ticket, turn);
     }
   }
 
-  private void run(Exchange exchange) {
-    Futures.attempt(() -> dispatch(exchange))
-        .whenComplete(
-            (answer, failure) -> {
-              if (context.executor().inEventLoop()) {
-                guard(() -> end(exchange, answer, failure));
-              } else {
-                context.executor().execute(() -> guard(() -> end(exchange, answer, failure)));
-              }
-            });
+  private void startOver(Exchange exchange) {
+    exchange.renewTicket();
+    queue(exchange);
+  }
+
+  private void enter(LoopQueue queue, Exchange exchange, Ticket ticket) {
+    if (ticket.wasShed()) {
+      conclude(ticket, () -> end(exchange, shedding(exchange), null));
+    } else if (ticket.whyEnded() instanceof FurrowException ended) {
+      conclude(ticket, () -> end(exchange, null, ended));
+    } else {
+      long place = queue.enter();
+      exchange.hasBegun = true;
+      Futures.attempt(() -> dispatch(exchange))
+          .whenComplete(
+              (answer, failure) -> {
+                conclude(ticket, () -> end(exchange, answer, failure));
+                queue.leave(place, ticket);
+              });
+    }
+  }
+
+  private void conclude(Ticket ticket, Runnable ending) {
+    if (ticket.finish()) {
+      strand.dispatch(() -> guard(ending));
+    }
   }
 
   private CompletableFuture<Response> dispatch(Exchange exchange) {
@@ -330,10 +347,6 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
   }
 
   private void end(Exchange exchange, @Nullable Response answer, @Nullable Throwable failure) {
-    exchange.leave();
-    if (exchange.route().runsOnLoop) {
-      strand.releaseAfterThisTask();
-    }
     Throwable problem = failure;
     Response response =
         failure == null ? Objects.requireNonNull(answer) : refusal(exchange, failure);
@@ -427,16 +440,10 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
     pace();
   }
 
-  /**
-   * Stops reading from a client that asks faster than it is served, or takes its answers. A
-   * connection that is due on another loop also stops, until it has answered what it has.
-   */
+  /** Stops reading from a client that asks faster than it is served, or takes its answers. */
   private void pace() {
     if (outbox.isClosed()) {
       return;
-    }
-    if (reading == null && outbox.unanswered() > 1 && crowdsOthersNeedlessly()) {
-      strand.moveOn(() -> guard(this::pace));
     }
     // A body has its room already, and the answer that would end the pause may be its own.
     boolean hasRoom =
@@ -449,8 +456,7 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
             && !isVerifying
             && !addsToACrowd()
             && !order.hasWaiting()
-            && !outbox.isBackedUp()
-            && !(reading == null && strand.isMoving());
+            && !outbox.isBackedUp();
     if (keepsUp == isPaused()) {
       if (reading != null && reading.watch != null) {
         reading.watch.restart(System.nanoTime());
@@ -463,11 +469,6 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
         pause();
       }
     }
-  }
-
-  /** A caller that always has requests under way would otherwise never leave its first loop. */
-  private boolean crowdsOthersNeedlessly() {
-    return strand.isStuckOnABusyLoop() && LoopQueue.ofThisLoop().length() > outbox.unanswered();
   }
 
   /** Reading and refusing take time too, which a team could otherwise have without limit. */

@@ -4,7 +4,6 @@ import dev.furrow.catalog.access.Actor;
 import dev.furrow.core.ErrorCode;
 import dev.furrow.core.FurrowException;
 import dev.furrow.server.scheduling.Account;
-import dev.furrow.server.scheduling.LoopQueue;
 import dev.furrow.server.scheduling.Ticket;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -32,8 +31,9 @@ final class Exchange implements RequestDecoder.Sink {
   boolean keepAlive;
   boolean awaitsGoAhead;
   Routes.@Nullable Match match;
-  @Nullable Pass pass;
+  volatile @Nullable Pass pass;
   boolean isSeated;
+  boolean hasBegun;
   volatile boolean wasFoundOld;
   @Nullable BodyWatch watch;
   @Nullable Future<?> alarm;
@@ -46,8 +46,9 @@ final class Exchange implements RequestDecoder.Sink {
 
   private byte[] body = NO_BODY;
   private int length;
-  private @Nullable LoopQueue door;
-  private long place;
+
+  /** It is the same if the request starts over, so that its decisions count as one call's. */
+  private final int serial = ThreadLocalRandom.current().nextInt();
 
   Exchange(Head head, long startedAt) {
     this.head = head;
@@ -74,16 +75,16 @@ final class Exchange implements RequestDecoder.Sink {
     return pass;
   }
 
-  /** Takes a place among the requests that the loop has under way, until {@link #leave}. */
-  void enter(LoopQueue queue) {
-    door = queue;
-    place = queue.enter();
+  /**
+   * Only one beginning is thrown away, or a node whose loops all stall might never finish it. A
+   * large body is parsed within its seat, which two threads can't share.
+   */
+  boolean mayStartOver() {
+    return !hasBegun && length <= JsonMemory.UNCOUNTED_BYTES;
   }
 
-  void leave() {
-    if (door != null) {
-      door.leave(place, pass().ticket());
-    }
+  void renewTicket() {
+    pass = new Pass(pass().ticket().afresh(), pass().seat());
   }
 
   Ticket ticketFor(Account team) {
@@ -126,7 +127,7 @@ final class Exchange implements RequestDecoder.Sink {
         pass().seat().parsed,
         pass().ticket(),
         mayPredateAThaw,
-        ThreadLocalRandom.current().nextInt());
+        serial);
   }
 
   void cancelAlarm() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JsonMemory {
   /** A score's body is never larger, and pays for no counting. */
-  private static final int UNCOUNTED_BYTES = 32 << 10;
+  static final int UNCOUNTED_BYTES = 32 << 10;
 
   private static final int BYTES_PER_CONTAINER = 128;
   private static final int BYTES_PER_NAME = 48;

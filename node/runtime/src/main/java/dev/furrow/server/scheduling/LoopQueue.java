@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ public final class LoopQueue {
   /** A loop takes few sockets at a time, but one socket may bring many jobs. */
   static final int MOST_KEPT = 16;
 
+  /** Only the newest requests can be taken away. A loop that has more is overloaded. */
+  private static final int CLAIMS = 32;
+
   private static final int CROWD = 8 * Overload.FEW_JOBS;
   private static final long SHARED_FOR_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -45,6 +49,8 @@ public final class LoopQueue {
   private final Map<Account, Integer> refusals = new HashMap<>();
   private final Lately counting = new Lately(Duration.ofMillis(100).toNanos());
   private final RefusalShare unavailable = new RefusalShare();
+  private final AtomicReferenceArray<@Nullable Claim> claims = new AtomicReferenceArray<>(CLAIMS);
+  private int newestClaim;
   private int waitingParts;
   private boolean working;
   private boolean looksAgain;
@@ -55,6 +61,9 @@ public final class LoopQueue {
 
   private LoopQueue(EventExecutor loop) {
     this.loop = loop;
+    if (member != null) {
+      member.onStall(this::takeAwayWaiting);
+    }
   }
 
   /** Only an event loop may ask, and only that loop may use the answer. */
@@ -74,22 +83,53 @@ public final class LoopQueue {
   }
 
   /**
+   * The same, for one that another loop may take away if this one stalls.
+   *
+   * @param restart runs on that loop, and the ticket then ends. See {@link Ticket#finish}.
+   */
+  public void add(Ticket ticket, Runnable task, Runnable restart) {
+    Claim claim = ticket.claimFor(restart);
+    newestClaim = (newestClaim + 1) % CLAIMS;
+    claims.setRelease(newestClaim, claim);
+    if (member != null) {
+      member.noteJobs(true);
+    }
+    add(
+        ticket,
+        () -> {
+          if (claim.endWait()) {
+            task.run();
+          }
+        });
+  }
+
+  /** It runs on another loop. */
+  private void takeAwayWaiting() {
+    int oldest = newestClaim + 1; // An old value only changes the order.
+    for (int i = 0; i < CLAIMS; i++) {
+      if (claims.getAcquire((oldest + i) % CLAIMS) instanceof Claim claim) {
+        claim.takeAway();
+      }
+    }
+  }
+
+  /**
    * Counts a request that has its first turn as under way. Returns what to give to {@link #leave}.
    */
   public long enter() {
     return door.window.enter();
   }
 
+  /** Any thread may call it. */
   public void leave(long place, Ticket ticket) {
+    if (!loop.inEventLoop()) {
+      loop.execute(() -> leave(place, ticket));
+      return;
+    }
     door.window.leave(place, ticket.longestQueueNanos());
     if (!queue.isEmpty()) {
       wake();
     }
-  }
-
-  /** How many requests await their first turn. */
-  public int length() {
-    return queue.length();
   }
 
   /** Starts the work of a request that has its first turn: here, unless this loop has too many. */
@@ -177,11 +217,12 @@ public final class LoopQueue {
     DiskWaits.Wait wait = diskWaits.begin(ticket);
     queue.charge(ticket, DISK_WAIT_NANOS);
     long began = System.nanoTime();
+    Runnable next = ticket.waitingFor(task);
     return () -> {
       long now = System.nanoTime();
       wait.end(now);
       door.forDisk.note(now - began);
-      resume(ticket, task);
+      resume(ticket, next);
     };
   }
 
@@ -229,6 +270,7 @@ public final class LoopQueue {
       load = working || door.rests(now) ? Crew.Load.BEHIND : Crew.Load.BLOCKED;
     }
     member.report(load, queue.length() + waitingParts, now);
+    member.noteJobs(!queue.isEmpty() || queue.underWay() > 0);
   }
 
   /** Returns false if it ran out of jobs that may run. */

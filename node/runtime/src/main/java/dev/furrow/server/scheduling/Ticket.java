@@ -37,6 +37,9 @@ public final class Ticket {
   private volatile @Nullable End end;
   private volatile boolean callerLeft;
 
+  /** It is set before the work begins, and its attempts have the same. */
+  private @Nullable Claim claim;
+
   /** Threads race on this, and may lose a figure, which only steers a {@link DoorWindow}. */
   private long longestQueueNanos;
 
@@ -57,6 +60,7 @@ public final class Ticket {
     this.rival = rival;
     this.onlyReads = onlyReads;
     this.deadline = deadline;
+    claim = parent == null ? null : parent.claim;
   }
 
   /** Work that may be dropped at any point, and is once the {@code nanoTime} has passed. */
@@ -82,6 +86,38 @@ public final class Ticket {
   /** The same, for one that gives way if it waits long for the disk. */
   public Ticket forAttemptAgainst(Rival other) {
     return new Ticket(team, this, other, onlyReads, deadline);
+  }
+
+  /** For starting the work over. */
+  public Ticket afresh() {
+    return new Ticket(team, null, null, onlyReads, deadline);
+  }
+
+  Claim claimFor(Runnable restart) {
+    claim = new Claim(restart);
+    return claim;
+  }
+
+  /** The work may be taken away until the result runs, whose task must begin with a check. */
+  Runnable waitingFor(Runnable task) {
+    if (!(claim instanceof Claim own)) {
+      return task;
+    }
+    own.beginWait();
+    return () -> {
+      var _ = own.endWait();
+      task.run();
+    };
+  }
+
+  /** Whether another loop has started the work over, so that this outcome reaches nobody. */
+  public boolean wasTakenAway() {
+    return claim != null && claim.wasTakenAway();
+  }
+
+  /** Returns whether this outcome is the one that counts. */
+  public boolean finish() {
+    return claim == null || claim.finish();
   }
 
   public @Nullable Rival rival() {
@@ -145,7 +181,7 @@ public final class Ticket {
           "this node gets more requests than it can answer, and team "
               + team.name()
               + " has had its share; try another");
-    } else if (why == End.CANCELLED) {
+    } else if (why == End.CANCELLED || wasTakenAway()) {
       return FurrowException.unavailable("the call was given up; try again");
     } else if (parent != null) {
       return parent.whyEnded();

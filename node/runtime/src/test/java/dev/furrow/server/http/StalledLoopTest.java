@@ -9,6 +9,8 @@ import dev.furrow.net.LocalNode;
 import dev.furrow.net.NodeAddress;
 import dev.furrow.registry.Registry;
 import dev.furrow.server.scheduling.Accounts;
+import dev.furrow.server.scheduling.LoopQueue;
+import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.testing.TestPorts;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -44,6 +47,8 @@ class StalledLoopTest {
   private final Semaphore thaw = new Semaphore(0);
   private final AtomicInteger handled = new AtomicInteger();
   private final List<Caller> callers = new ArrayList<>();
+  private final List<Integer> serials = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Boolean> wasToldToEnd = new CompletableFuture<>();
   private final HttpServer server;
 
   StalledLoopTest() throws Exception {
@@ -83,10 +88,60 @@ class StalledLoopTest {
     if (word.equals("stall")) {
       stalled.release();
       thaw.acquireUninterruptibly();
+    } else if (word.equals("disk")) {
+      serials.add(request.serial());
+      if (serials.size() == 1) {
+        return waitForTheDiskAndStall(request.ticket());
+      }
     } else if (word.startsWith("slow")) {
       LockSupport.parkNanos(word.endsWith("77") ? 20_000_000 : 1_000_000);
     }
     return completedFuture(Response.of("text/plain", (word + "\n").getBytes(US_ASCII)));
+  }
+
+  /** The read ends when the loop thaws. Then the work goes on, as a score's does. */
+  private CompletableFuture<Response> waitForTheDiskAndStall(Ticket ticket) {
+    CompletableFuture<Response> late = new CompletableFuture<>();
+    Runnable goOn =
+        () -> {
+          late.complete(Response.of("text/plain", "late\n".getBytes(US_ASCII)));
+          wasToldToEnd.complete(ticket.whyEnded() != null);
+        };
+    Runnable collect = LoopQueue.ofThisLoop().afterDisk(ticket, goOn);
+    thaw.acquireUninterruptibly();
+    collect.run();
+    return late;
+  }
+
+  @Test
+  void aRequestThatWaitsForAStalledLoopsDiskIsAnsweredOnceByAnother() throws Exception {
+    Caller caller = new Caller();
+    callers.add(caller);
+    askEach(callers);
+    caller.send("disk");
+
+    assertThat(caller.receive()).isEqualTo("disk");
+    thaw.release();
+    assertThat(wasToldToEnd.get()).isTrue();
+    askEach(callers);
+    assertThat(serials).hasSize(2).containsOnly(serials.getFirst());
+  }
+
+  @Test
+  void aRequestBehindOneThatStallsIsBegunOnceByAnotherLoop() throws Exception {
+    Caller caller = new Caller();
+    callers.add(caller);
+    askEach(callers);
+    caller.send("stall", "behind");
+    stalled.acquire();
+    while (handled.get() < 3) {
+      Thread.sleep(10);
+    }
+    thaw.release();
+
+    assertThat(List.of(caller.receive(), caller.receive())).containsExactly("stall", "behind");
+    askEach(callers);
+    assertThat(handled).hasValue(4);
   }
 
   @Test
@@ -163,9 +218,12 @@ class StalledLoopTest {
       answers = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
     }
 
-    void send(String word) throws IOException {
-      String head = "POST /say/" + word + " HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n";
-      socket.getOutputStream().write(head.getBytes(US_ASCII));
+    void send(String... words) throws IOException {
+      StringBuilder heads = new StringBuilder();
+      for (String word : words) {
+        heads.append("POST /say/" + word + " HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n");
+      }
+      socket.getOutputStream().write(heads.toString().getBytes(US_ASCII));
     }
 
     String receive() throws IOException {

@@ -20,6 +20,7 @@ import dev.furrow.server.node.ShardCalls;
 import dev.furrow.server.node.Workers;
 import dev.furrow.server.scheduling.Account;
 import dev.furrow.server.scheduling.Accounts;
+import dev.furrow.server.scheduling.Ticket;
 import dev.furrow.timeline.Timeline;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
@@ -100,9 +101,13 @@ public final class Scoring implements RouteGroup {
   private CompletableFuture<byte[]> score(Question question, byte @Nullable [] body) {
     evaluators.adoptThread();
     long began = System.nanoTime();
+    Ticket ticket = Ticket.current();
     return Futures.attempt(() -> routing.route(question, body))
         .whenComplete(
             (_, failure) -> {
+              if (failure != null && ticket.wasTakenAway()) {
+                return; // Its caller gets the outcome of another loop's attempt.
+              }
               if (answering.accountOf(question) instanceof Account account) {
                 account.record(failure == null, System.nanoTime() - began);
               }
