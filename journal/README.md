@@ -127,6 +127,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [truthful-benchmark](truthful-benchmark.md) | A benchmark that tells the truth, and its baseline |
 | | [one-pass](one-pass.md) | What a score costs outside the evaluator, and why one loop is cheaper than two |
 | | [spare-loop](spare-loop.md) | One busy loop whose bursts a spare takes, and a score's remaining budget |
+| | [shared-sockets](shared-sockets.md) | Loops that share their sockets, so that one that stalls holds up next to nothing |
 | | [flat-score](flat-score.md) | Where a score's evaluation goes, and why a second path was not kept |
 | | [logged-rows](logged-rows.md) | An event's cost from the reader to three tails |
 | | [upkeep-once](upkeep-once.md) | Doing upkeep once |
