@@ -19,9 +19,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Event loops that share their connections, so that one that stalls or is behind holds up only what
- * it has in hand. Each connection is a {@link Strand}, and the {@link Rota} says which loop serves
- * those that are ready. Without epoll, each stays on one loop.
+ * Event loops that share their connections, so that one that stalls or is behind holds up next to
+ * nothing. Each connection is a {@link Strand}, and the {@link Rota} says which loop serves those
+ * that are ready. Without epoll, each stays on one loop.
  */
 public final class Crew implements EventExecutorChooserFactory {
   /** How a loop's last spell of work ended. */

@@ -241,7 +241,10 @@ final class Rota {
     /** A silent loop may only be asleep, so it must be woken. A stalled one is found so once. */
     Finding examine(Post other, long now) {
       long lastRound = other.roundAt;
-      if (load != Load.FREE || place >= allowed || !other.hasJobs || now - lastRound < SILENCE_NANOS) {
+      if (load != Load.FREE
+          || place >= allowed
+          || !other.hasJobs
+          || now - lastRound < SILENCE_NANOS) {
         return Finding.NOTHING;
       }
       if (other.proddedAt - lastRound <= 0) {

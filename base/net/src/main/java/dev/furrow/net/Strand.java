@@ -23,8 +23,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What one connection has in place of an event loop. It belongs to one of its {@link Crew}'s loops
- * while that reads it or has tasks for it, and otherwise to none, so that the next to find work for it
- * can do that work.
+ * while that reads it or has tasks for it, and otherwise to none, so that the next to find work for
+ * it can do that work.
  *
  * <p>Invariant: the holder changes only when no hold is left. Each task that waits is a hold, and
  * only the holder ends one. So tasks run one at a time and in order, and a thread that finds itself
@@ -82,7 +82,9 @@ public final class Strand extends AbstractEventLoop implements IoEventLoop {
     }
   }
 
-  /** Runs the task now if this is one of the crew's loops and no other has the strand, else soon. */
+  /**
+   * Runs the task now if this is one of the crew's loops and no other has the strand, else soon.
+   */
   public void dispatch(Runnable task) {
     Member near = crew.nearest();
     if (near.loop().inEventLoop() && tryHold(near)) {

@@ -452,11 +452,7 @@ final class Connection extends RequestReader implements AnswerOutbox.Owner {
                 && outbox.offLoop() < MAX_OFF_LOOP
                 && outbox.seatless() < MAX_SEATLESS);
     boolean keepsUp =
-        hasRoom
-            && !isVerifying
-            && !addsToACrowd()
-            && !order.hasWaiting()
-            && !outbox.isBackedUp();
+        hasRoom && !isVerifying && !addsToACrowd() && !order.hasWaiting() && !outbox.isBackedUp();
     if (keepsUp == isPaused()) {
       if (reading != null && reading.watch != null) {
         reading.watch.restart(System.nanoTime());

@@ -58,7 +58,8 @@ class ClaimTest {
 
   private boolean read() {
     Ticket attempt = ticket.forAttempt();
-    return afterDisk.add(attempt.waitingFor(() -> evaluations += attempt.whyEnded() == null ? 1 : 0));
+    return afterDisk.add(
+        attempt.waitingFor(() -> evaluations += attempt.whyEnded() == null ? 1 : 0));
   }
 
   private boolean collect() {
