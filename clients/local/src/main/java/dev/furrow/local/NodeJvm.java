@@ -201,22 +201,21 @@ public final class NodeJvm {
   }
 
   /**
-   * G1's pauses are a few milliseconds, and the collectors without pauses cost more CPU. See
-   * journal/pauses.md.
+   * G1's pauses are a few milliseconds, and the collectors without pauses cost more CPU. In its
+   * smallest regions, G1 never copies the tails' larger arrays. See journal/pauses.md.
    */
   private static List<String> collector(long heapMib, boolean hasWholeHeap) {
     if (heapMib <= SMALL_HEAP_MIB) {
       return List.of("-XX:+UseSerialGC");
     }
-    List<String> options = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5"));
+    List<String> options = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-XX:G1HeapRegionSize=1m"));
     if (heapMib >= LARGE_HEAP_MIB) {
       // Missing its goal, G1 would collect as often as it can, though most of a pause is fixed
-      // cost, or a cost for each region.
+      // cost.
       options.addAll(
           List.of(
               "-XX:+UnlockExperimentalVMOptions",
               "-XX:G1NewSizePercent=" + (hasWholeHeap ? 60 : 30),
-              "-XX:G1HeapRegionSize=" + (heapMib >= 2 * LARGE_HEAP_MIB ? "4m" : "1m"),
               "-XX:MaxTenuringThreshold=1"));
       if (hasWholeHeap) {
         // The young generation gives way as the old one grows. G1 would rather mark without end.
