@@ -90,6 +90,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [stored-reads](stored-reads.md) | Stored values beside Redis, and deep windows without a cache |
 | | [write-path](write-path.md) | What a node spends besides evaluating |
 | | [jvm](jvm.md) | G1, less inlining, and rehearsing before traffic |
+| | [pauses](pauses.md) | What a collection's pause consists of, other collectors, and library code that is compiled once |
 | | [beat](beat.md) | One sync for each cut |
 | | [stream-readers](stream-readers.md) | Who reads a topic, and what reading costs |
 | | [memory-tables](memory-tables.md) | Packed rows, so that flushes are fewer and larger |

@@ -208,7 +208,9 @@ public final class NodeJvm {
     if (heapMib <= SMALL_HEAP_MIB) {
       return List.of("-XX:+UseSerialGC");
     }
-    List<String> options = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-XX:G1HeapRegionSize=1m"));
+    List<String> options =
+        new ArrayList<>(
+            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-XX:G1HeapRegionSize=1m"));
     if (heapMib >= LARGE_HEAP_MIB) {
       // Missing its goal, G1 would collect as often as it can, though most of a pause is fixed
       // cost.
