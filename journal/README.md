@@ -140,6 +140,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [events-and-upkeep](events-and-upkeep.md) | What is left of an event's cost, beside its floor |
 | | [six-steps](six-steps.md) | What each step toward half the CPU gained, copies with roles, the remaining budget, and Redis |
 | | [score-waits](score-waits.md) | What blocks a loop, and why as many scores still wait for the disk |
+| | [bursts](bursts.md) | Getting a beat's rows out of the scores' way |
 | Project | [layout](layout.md) | Six folders, and the node's modules |
 | | [one-home-for-each-rule](one-home-for-each-rule.md) | One home for each rule, and the end of level 4 |
 | | [ci](ci.md) | Running the tests side by side |
@@ -752,6 +753,7 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1898](bugs/1898-inference-denies-a-withdrawal.md) | An inference call denied a withdrawal |
 | [1899](bugs/1899-reverted-patch-needs-purged-rows.md) | Reverting a patch made a holder's scores 410 |
 | [1900](bugs/1900-truncated-view-is-gone-for-good.md) | Under a retention, a truncated change feed's view was 410 for good |
+| [1950](bugs/1950-long-yields-starve-the-write-path.md) | Long yields could starve the write path |
 | [1960](bugs/1960-filler-floods-the-cache.md) | A large load pushed other views' rows out of the cache |
 | [1970](bugs/1970-busy-door-refuses-what-could-wait.md) | A busy node refused plain callers that could have waited |
 | [1971](bugs/1971-takeover-cuts-the-loops.md) | Taking partitions over cut the loops to a sixth |

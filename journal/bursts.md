@@ -74,6 +74,9 @@ A log now syncs again after 4 ms, until 12 ms after the beat, while the leader s
 | Before | 93 | 156 | 178 | 220 |
 | After | 77 | 128 | 153 | 239 |
 
+**That gain is not shown at full size.** Two later runs with it and the yields had medians of 125 to 161 ms on their sound drivers, and still 110 to 133 flushes a second in the first. Each had a starved driver, and neither had turns for these changes.
+By the first runs' turns, yielding added 0.1 to 2 ms a beat to a reader's wait for a core, and 1 to 6 ms to that of both applying threads. On one local node, by turns, neither it nor the second sync moved the median of 64 ms, and each raised the p99 by about 5.
+
 An earlier dispatch would do the same where links are slow, but would make every event wait for that everywhere.
 
 ## CPU
