@@ -18,6 +18,7 @@ have tests that were only seen to pass. A tester ran 24 of their scripts again, 
 `7U-export-loses-a-shard` passed only as a looser copy, with 110 s for 30 and one attempt for six, so it is still to be run as it stands. It also takes the mark of an unfinished export for Parquet.
 
 These scripts of change feeds were not run after their fixes: `7F` 4, 8, 11, 12, 14 and the last case of 9, `7D-mariadb` and `7B-filtered-snapshot`. No real MySQL or MariaDB was run.
+They were run later, with MySQL 8.4, and three failed: [1983](bugs/1983-mysql-stays-stale.md), [1986](bugs/1986-another-publications-heartbeat.md) and [1987](bugs/1987-clock-leaps-in-a-backlog.md). Those are fixed. The script of the XA rollback was not run again, and must still fail, since it has the old query.
 
 ### Leads
 
@@ -50,7 +51,7 @@ These scripts of change feeds were not run after their fixes: `7F` 4, 8, 11, 12,
 | 79103 | The same | `changes`: `one` | 17,998 | **Failed:** 26 such reads, by up to 5.7 s |
 
 The last three ran with `promises-feed-marks.patch`. Its second reader found it looser in one way, which the new rule needs: a value may be marked beside a snapshot or `TRUNCATE`. The checks of values are unchanged.
-The lag was not traced, so a slowdown is not ruled out.
+The lag was [traced and cut](bugs/1988-lag-after-a-snapshot.md) later.
 
 ## Tests and checks that changed
 

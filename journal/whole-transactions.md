@@ -32,7 +32,8 @@ One node on three shared cores read a made-up connector with two heartbeats a se
 | Second run, beside other work | 343 to 877 | 572 | 865 |
 
 With the guide's one heartbeat a second, add 0.25 s to the median. The watermark is worked out as before, but its probes and these heartbeats have nearly the same period, so a run's lag goes by their phase.
-A topic now has one reader, as its connector has one task. That reader's greatest rate was not measured. A plain topic's write looks its table's resets up once more.
+A topic now has one reader, as its connector has one task. That reader's greatest rate was not measured. With the real connector it read a snapshot of 60,000 rows in 9 s, and all of 590 reads were plain and right while up to 1,500 rows a second were redated.
+One transaction on all 60,000 made the table stale for a while, and gave no other value. A plain topic's write looks its table's resets up once more.
 
 ## Across shards
 
