@@ -6,6 +6,7 @@ import dev.furrow.core.ShardMap;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -34,10 +35,16 @@ final class Router {
    */
   private static final int FEW_NODES = 8;
 
-  /** A shard's sound copies, the primary first, and then the other nodes to try. */
-  private record Route(List<Endpoint> nodes, int copies, Primary primary) {}
+  /**
+   * A shard's sound copies, usually the primary first, and then the other nodes to try.
+   *
+   * @param holders how many copies it has, sound or not
+   */
+  private record Route(List<Endpoint> nodes, int copies, int holders, Primary primary) {}
 
-  /** A node that leads shards, numbered from 0, and the calls that it got since the last update. */
+  /**
+   * A node that is asked first, numbered from 0, and the calls that it got since the last update.
+   */
   private record Primary(int number, AtomicInteger calls) {}
 
   /** The routes by shard id. */
@@ -77,7 +84,7 @@ final class Router {
     Routes known = routes;
     if (entity != null && known != null) {
       Route route = known.of(entity);
-      return pastEjected(spread(route), route.copies());
+      return pastEjected(spread(route), route.copies(), route.holders());
     }
     List<Endpoint> nodes = everyNode;
     int usual = Math.min(nodes.size(), Math.max(FEW_NODES, seeds.size()));
@@ -119,8 +126,11 @@ final class Router {
     return nodes;
   }
 
-  /** A node without a copy would only forward the call, so an ejected copy still precedes it. */
-  private static List<Endpoint> pastEjected(List<Endpoint> nodes, int copies) {
+  /**
+   * Every client ejects the same nodes, so at least half of the copies must be left to take the
+   * load. A node without a copy would only forward the call, so an ejected copy still precedes it.
+   */
+  private static List<Endpoint> pastEjected(List<Endpoint> nodes, int copies, int holders) {
     long now = System.nanoTime();
     if (copies < 2 || !nodes.get(0).standing.isEjected(now)) {
       return nodes;
@@ -129,6 +139,9 @@ final class Router {
     List<Endpoint> ejected = new ArrayList<>();
     for (Endpoint copy : nodes.subList(0, copies)) {
       (copy.standing.isEjected(now) ? ejected : order).add(copy);
+    }
+    if (2 * order.size() < holders) {
+      return nodes;
     }
     Collections.shuffle(order, ThreadLocalRandom.current());
     order.addAll(ejected);
@@ -159,33 +172,69 @@ final class Router {
     }
     everyNode = List.copyOf(all);
     unwell = ailing;
-    Map<String, Primary> primaries = new HashMap<>();
+    Map<Endpoint, Primary> primaries = new HashMap<>();
     ShardMap map = topology.shardMap();
     Route[] byShard = new Route[map.idLimit()];
     Iterator<Integer> ids = map.inHashOrder().iterator();
-    int displaced = 0;
-    for (List<String> copies : topology.placement()) {
-      List<Endpoint> holders = copies.stream().map(byName::get).filter(Objects::nonNull).toList();
-      List<Endpoint> sound = new ArrayList<>(holders);
-      sound.removeAll(ailing);
-      if (!holders.isEmpty() && ailing.contains(holders.get(0))) {
-        // A slow node may stay the primary, and its calls must not all fall on one other.
-        Collections.rotate(sound, displaced++);
-      }
+    List<List<Endpoint>> holders =
+        topology.placement().stream()
+            .map(copies -> copies.stream().map(byName::get).filter(Objects::nonNull).toList())
+            .toList();
+    List<List<Endpoint>> soundCopies = evenedOut(holders, ailing);
+    for (int shard = 0; shard < holders.size(); shard++) {
+      List<Endpoint> sound = soundCopies.get(shard);
       Set<Endpoint> order = new LinkedHashSet<>(sound);
-      order.addAll(holders);
+      order.addAll(holders.get(shard));
       // The given URLs come last, in case they are all that this network can reach.
       order.addAll(seeds);
-      String primary = copies.isEmpty() ? "" : copies.get(0);
       byShard[ids.next()] =
           new Route(
               List.copyOf(order),
               sound.size(),
+              holders.get(shard).size(),
               primaries.computeIfAbsent(
-                  primary, name -> new Primary(primaries.size(), new AtomicInteger())));
+                  order.iterator().next(),
+                  node -> new Primary(primaries.size(), new AtomicInteger())));
     }
     fairShare = FAIR_SHARE_SLACK / Math.max(1, primaries.size());
     calls.set(0);
     routes = topology.placement().isEmpty() ? null : new Routes(map, byShard);
+  }
+
+  /**
+   * Each shard's sound copies, with the one to ask first. That is the primary, unless it is unwell
+   * or leads more than its share, as after a hand-over. Many clients with light traffic would
+   * otherwise swamp it together.
+   */
+  private static List<List<Endpoint>> evenedOut(
+      List<List<Endpoint>> holders, Set<Endpoint> ailing) {
+    List<List<Endpoint>> all = new ArrayList<>();
+    Map<Endpoint, Integer> firstFor = new HashMap<>();
+    for (List<Endpoint> copies : holders) {
+      List<Endpoint> sound = new ArrayList<>(copies);
+      sound.removeAll(ailing);
+      sound.forEach(node -> firstFor.put(node, 0));
+      all.add(sound);
+    }
+    double share = (double) all.size() / firstFor.size();
+    List<List<Endpoint>> displaced = new ArrayList<>();
+    for (int shard = 0; shard < all.size(); shard++) {
+      List<Endpoint> sound = all.get(shard);
+      if (sound.isEmpty()) {
+        continue;
+      }
+      Endpoint primary = holders.get(shard).get(0);
+      if (!ailing.contains(primary) && firstFor.getOrDefault(primary, 0) < share) {
+        firstFor.merge(primary, 1, Integer::sum);
+      } else {
+        displaced.add(sound);
+      }
+    }
+    for (List<Endpoint> sound : displaced) {
+      Endpoint idlest = Collections.min(sound, Comparator.comparing(firstFor::get));
+      Collections.swap(sound, 0, sound.indexOf(idlest));
+      firstFor.merge(idlest, 1, Integer::sum);
+    }
+    return all;
   }
 }

@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.furrow.core.EntityKey;
+import dev.furrow.core.Outliers;
 import java.net.URI;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -49,6 +51,62 @@ class RouterTest {
             .count();
 
     assertThat(elsewhere).isZero();
+  }
+
+  /**
+   * Three nodes hold all twelve shards, of which the first leads so many and the second the rest.
+   */
+  private void updateThree(int ledByFirst, Set<Integer> slow) {
+    router.update(
+        new Topology(
+            12,
+            IntStream.range(0, 3)
+                .mapToObj(n -> new Topology.Member(name(n), url(n), null, true, slow.contains(n)))
+                .toList(),
+            IntStream.range(0, 12)
+                .map(shard -> shard < ledByFirst ? 0 : 1)
+                .mapToObj(first -> List.of(name(first), name(1 - first), name(2)))
+                .toList(),
+            0));
+  }
+
+  /** Too few for one client to think them a burden. */
+  private Map<URI, Long> lightTraffic() {
+    return LongStream.range(0, 900)
+        .mapToObj(id -> router.route(EntityKey.of(id)).get(0).url)
+        .collect(groupingBy(url -> url, counting()));
+  }
+
+  private void eject(int node) {
+    Outliers.Node standing = router.endpoint(url(node)).standing;
+    // A day ahead, so that the ejection outlasts the test.
+    long later = System.nanoTime() + TimeUnit.DAYS.toNanos(1);
+    while (!standing.isEjected(later)) {
+      standing.attempted(later, later, true);
+    }
+  }
+
+  @Test
+  void lightTrafficIsSharedEvenlyThoughOneNodeLeadsMostShards() {
+    updateThree(10, Set.of());
+    assertThat(lightTraffic().values()).hasSize(3).allMatch(calls -> calls < 350);
+
+    updateThree(10, Set.of(2));
+    assertThat(lightTraffic().values()).hasSize(2).allMatch(calls -> calls < 500);
+  }
+
+  @Test
+  void anEjectionNeverLeavesOneCopyOfThreeWithAllCalls() {
+    updateThree(6, Set.of());
+    eject(1);
+    assertThat(lightTraffic()).containsOnlyKeys(url(0), url(2));
+
+    updateThree(6, Set.of(2));
+    assertThat(lightTraffic()).containsOnlyKeys(url(0), url(1));
+
+    updateThree(6, Set.of());
+    eject(2);
+    assertThat(lightTraffic()).hasSize(3);
   }
 
   @Test
