@@ -43,7 +43,7 @@ final class Bottlenecks {
       Duration now, String node, Symptom verdict, Map<Symptom, Wait> waits, Duration copiesLag) {
     Duration since = slowSince.computeIfAbsent(node, _ -> now);
     Wait none = Wait.of(Duration.ZERO);
-    if (!verdict.maySpareStreams()
+    if (!verdict.growsWithRequests()
         || now.minus(since).compareTo(PATIENCE) >= 0
         || copiesLag.compareTo(MOST_LAG) > 0
         || waits.getOrDefault(Symptom.STREAMS, none).high().compareTo(MOST_LAG) > 0

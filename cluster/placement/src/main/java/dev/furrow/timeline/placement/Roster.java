@@ -95,7 +95,7 @@ public final class Roster {
 
   /** Takes over an earlier verdict. Such a node has only a moment for its first heartbeat. */
   public void presumeSlow(String node, Symptom verdict) {
-    if (!verdict.maySpareStreams()) {
+    if (!verdict.growsWithRequests()) {
       presumeDead(node);
     } else if (silence(node).compareTo(MISSED_AFTER) < 0) {
       presumeSilent(node, MISSED_AFTER);

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A node is slow if its <em>usual</em> wait is far above the <em>high</em> waits of most
  *       nodes. So noise that they share, as on one busy machine, convicts nobody.
  *   <li>The slow and the dead together are a minority, or else nobody is slow.
+ *   <li>A node that does the work of a slow or cold one may only seem slow, and would have nobody
+ *       to pass that on to. So the waits that requests add to don't convict it.
  *   <li>A node that has lost its work may only seem well. So it must stay so for a while, and for
  *       longer after each relapse.
  * </ul>
@@ -34,6 +36,9 @@ final class SlowNodes {
 
   /** A peer that has missed a heartbeat may be doing worse than it last said. */
   private static final Duration OUTDATED_AFTER = Duration.ofMillis(400);
+
+  /** For callers to go back to a node, and for the others' waits to show it. */
+  private static final Duration EVEN_AFTER = Duration.ofSeconds(2);
 
   private static final Duration UNKNOWN = Duration.ofDays(1);
   private static final Duration FIRST_REST = Duration.ofSeconds(2);
@@ -52,6 +57,9 @@ final class SlowNodes {
     Duration ailedAt = Duration.ZERO;
     Duration rest = Duration.ZERO;
     Duration releasedAt = Duration.ZERO;
+
+    /** Until then the other nodes have some of its requests. */
+    Duration awayUntil = Duration.ZERO;
   }
 
   private final Map<String, Case> cases = new HashMap<>();
@@ -97,6 +105,7 @@ final class SlowNodes {
         });
 
     int minority = (waits.size() - 1) / 2;
+    Set<String> away = away(now, waits);
     Set<String> out = new HashSet<>(dead);
     ailing.keySet().stream().filter(node -> isConfirmed(node, now)).forEach(out::add);
     boolean areTooMany = out.size() > minority;
@@ -104,13 +113,34 @@ final class SlowNodes {
     boolean restingAreNeeded = out.size() > minority;
     cases.forEach(
         (node, its) -> {
-          if (!areTooMany && isConfirmed(node, now)) {
-            convict(its, Objects.requireNonNull(ailing.get(node)), now);
+          Set<Symptom> symptoms = ailing.getOrDefault(node, Set.of());
+          boolean mayOnlyBeBusy =
+              its.verdict == null
+                  && away.size() - (away.contains(node) ? 1 : 0) >= minority
+                  && symptoms.stream().allMatch(Symptom::growsWithRequests);
+          if (!areTooMany && !mayOnlyBeBusy && isConfirmed(node, now)) {
+            convict(its, symptoms, now);
           } else if (restingAreNeeded || now.minus(its.ailedAt).compareTo(its.rest) >= 0) {
             release(its, now);
           }
         });
     verdicts = Map.copyOf(standing());
+  }
+
+  /** The nodes that callers avoid, or did a moment ago. */
+  private Set<String> away(Duration now, Map<String, Map<Symptom, Wait>> waits) {
+    Set<String> away = new HashSet<>();
+    cases.forEach(
+        (node, its) -> {
+          if (its.verdict != null
+              || Objects.requireNonNull(waits.get(node)).containsKey(Symptom.COLD)) {
+            its.awayUntil = now.plus(EVEN_AFTER);
+          }
+          if (now.compareTo(its.awayUntil) < 0) {
+            away.add(node);
+          }
+        });
+    return away;
   }
 
   private boolean isConfirmed(String node, Duration now) {

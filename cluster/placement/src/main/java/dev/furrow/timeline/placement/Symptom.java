@@ -40,8 +40,8 @@ public enum Symptom {
     return Duration.ofMillis(floorMillis);
   }
 
-  /** Whether streams may still pass such a node in time, once requests have left it. */
-  boolean maySpareStreams() {
+  /** Whether requests add to it. Streams may then still pass in time, once those have left. */
+  boolean growsWithRequests() {
     return this == CPU || this == CORES || this == READS;
   }
 

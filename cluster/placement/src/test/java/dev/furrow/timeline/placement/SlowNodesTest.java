@@ -116,6 +116,43 @@ class SlowNodesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  void aVerdictDoesNotPassToTheNodeThatGotTheRequests(int seed) {
+    Cluster cluster = new Cluster(seed);
+    List<Node> first = cluster.nodes.subList(0, (cluster.nodes.size() - 1) / 2);
+    Node busy = cluster.nodes.getLast();
+    first.forEach(node -> node.wakesLate = () -> 50);
+    cluster.run(2 * SECOND);
+
+    first.forEach(node -> node.wakesLate = cluster::calm);
+    busy.wakesLate = () -> first.stream().anyMatch(n -> cluster.roster.isSlow(n.name)) ? 50 : 0.1;
+    cluster.run(10 * SECOND);
+
+    assertThat(cluster.changes).noneMatch(slow -> slow.contains(busy.name));
+    assertThat(cluster.roster.slowNodes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aNodeThatDoesAColdOnesWorkIsJudgedOnlyByWhatRequestsDoNotCause(int seed) {
+    Cluster cluster = new Cluster(seed);
+    List<Node> cold = cluster.nodes.subList(0, (cluster.nodes.size() - 1) / 2);
+    Node busy = cluster.nodes.getLast();
+    cold.forEach(node -> node.isCold = true);
+    busy.wakesLate = () -> 50;
+    cluster.run(10 * SECOND);
+    assertThat(cluster.changes).isEmpty();
+
+    if (seed % 2 == 0) {
+      cold.forEach(node -> node.isCold = false);
+    } else {
+      busy.syncs = () -> SECOND;
+    }
+    cluster.run(3 * SECOND);
+    assertThat(cluster.roster.slowNodes()).containsOnlyKeys(busy.name);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
   void aNodeThatIsSlowOnlyWithWorkIsSeldomTriedUntilItRestarts(int seed) {
     Cluster cluster = new Cluster(seed);
     Node weak = cluster.any();
@@ -209,6 +246,7 @@ class SlowNodesTest {
     final String name;
     final Cluster cluster;
     long process = 1;
+    boolean isCold;
     DoubleSupplier wakesLate;
     DoubleSupplier syncs = () -> 0;
     private final Map<Symptom, RecentWaits> recent =
@@ -240,6 +278,7 @@ class SlowNodesTest {
         beatsAt = now + 180;
         Map<Symptom, Wait> waits = new EnumMap<>(Symptom.class);
         recent.forEach((symptom, its) -> waits.compute(symptom, (_, _) -> its.summary()));
+        waits.compute(Symptom.COLD, (_, _) -> isCold ? Wait.of(Duration.ofSeconds(1)) : null);
         cluster.roster.heard(name, process, 0, true, List.of());
         cluster.roster.heard(name, waits);
       }

@@ -31,19 +31,23 @@ final class OwnDisk {
   private final Outliers.Node standing = new Outliers().newNode();
   private final AtomicInteger lossesInARow = new AtomicInteger();
   private volatile long losingSince;
+  private volatile long lostAt;
 
   OwnDisk(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
-    losingSince = nanoTime.getAsLong();
+    losingSince = lostAt = nanoTime.getAsLong();
   }
 
   boolean isShunned() {
     return standing.isEjected(nanoTime.getAsLong());
   }
 
-  /** How long it has lost every race, if it is shunned for that. */
+  /**
+   * How long it has lost every race, if it is shunned for that. The time since the last loss does
+   * not count, since a disk that is shunned has no chance to win.
+   */
   Duration shunnedFor() {
-    return isShunned() ? Duration.ofNanos(nanoTime.getAsLong() - losingSince) : Duration.ZERO;
+    return isShunned() ? Duration.ofNanos(Math.max(0, lostAt - losingSince)) : Duration.ZERO;
   }
 
   /** The outcome of {@code here}, unless it waits long for the disk and another copy answers. */
@@ -63,6 +67,7 @@ final class OwnDisk {
   private void noteLoss(long beganAt) {
     long now = nanoTime.getAsLong();
     int losses = lossesInARow.incrementAndGet();
+    lostAt = now;
     if (losses == 1) {
       losingSince = now;
     } else if (losses > FORGIVEN_LOSSES) {

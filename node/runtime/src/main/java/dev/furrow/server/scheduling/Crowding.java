@@ -11,9 +11,10 @@ import java.util.function.LongSupplier;
  */
 public final class Crowding {
   /**
-   * A process that uses more starves its own loops, and its requests would do the same to others.
+   * A process that uses more is busy, and its requests would make others so. The kernel's work for
+   * its sockets and disk can take a quarter of a machine besides.
    */
-  private static final double LITTLE = 0.6;
+  private static final double LITTLE = 0.4;
 
   /** Linux counts a process's time in steps of 10 ms. */
   private static final long SPAN_NANOS = Duration.ofMillis(150).toNanos();

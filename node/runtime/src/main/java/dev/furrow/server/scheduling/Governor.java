@@ -198,7 +198,7 @@ public final class Governor {
     remembered.happened(now);
     isShortOfCpu = 8 * waitedNanos > ranNanos;
     boolean isStarved = waitedNanos > 2 * ranNanos && 2 * waitedNanos > now - reviewedAt;
-    starvedUntil = isStarved ? now + MEMORY_NANOS : Long.MIN_VALUE;
+    starvedUntil = isStarved ? now + 2 * REVIEW_NANOS : Long.MIN_VALUE;
     // Beside idle cores, loops still wait a quarter as long as they run, and then no write lacks
     // one.
     boolean writesLackCores = waitedNanos > ranNanos;

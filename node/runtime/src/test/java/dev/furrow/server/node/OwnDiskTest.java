@@ -77,6 +77,17 @@ class OwnDiskTest {
     assertThat(disk.shunnedFor()).isZero();
   }
 
+  @Test
+  void theTimeForWhichADiskIsShunnedIsNotHeldAgainstIt() {
+    lose(10);
+    Duration losing = disk.shunnedFor();
+
+    now += Duration.ofMillis(30).toNanos();
+
+    assertThat(disk.isShunned()).isTrue();
+    assertThat(disk.shunnedFor()).isEqualTo(losing);
+  }
+
   private void lose(long races) {
     for (long i = 0; i < races; i++) {
       new Request().overdue().elsewhere.complete("theirs");

@@ -399,6 +399,7 @@ class GovernorTest {
   void aNodeIsCrowdedOnlyIfItsLoopsStarveWhileItUsesLittle() {
     assertThat(crowdingAt(10, 90, 34)).isPositive();
     assertThat(crowdingAt(10, 90, 100)).as("its own threads take the core").isZero();
+    assertThat(crowdingAt(30, 65, 54)).as("it has been given much to do").isZero();
     assertThat(crowdingAt(30, 10, 34)).as("it has little to do").isZero();
   }
 
