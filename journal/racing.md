@@ -83,6 +83,7 @@ Most losers have been answered, or wait for the disk, by the time that the line 
 | The race against a node's own disk keeps its 5 ms and its budget of 1% | The shared rule would spend 5% in vain just when all disks are slow. The disk was under 2 ms of the slowest 1%, and a second copy takes about 4. |
 | A node does not race a score that waits at its door | Forwarding costs that loop half as much as answering. |
 | The driver's pacing and collector | At full size with quiet hosts, 0.3 ms of the slowest 1%'s 16.7 passed before the driver handed a request over, and 0.4 after its answer had come. |
+| The driver's feeder of events | Twice its events were 4 and 13 s late. Its host was then withholding 3.5 to 4.5 of its 8 cores, and about one was idle. The feeder and the producer need under 0.8 of a core, with the pacing. |
 | Scores that share a connection | One call in 10,000 found no idle connection. |
 | Netty's timers, which round up to a millisecond | A hedge leaves about half a millisecond late. A finer timer needs a native transport or a second thread. |
 
