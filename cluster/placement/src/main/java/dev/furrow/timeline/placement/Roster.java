@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import dev.furrow.catalog.models.ModelSpec;
 import dev.furrow.catalog.shards.ShardReport;
 import java.time.Duration;
 import java.util.Collection;
@@ -186,6 +187,10 @@ public final class Roster {
         waits.put(Symptom.LINK, Wait.of(BLAMED_FOR));
       }
       waits.put(Symptom.SILENCE, Wait.of(silence(node)));
+      // It is no more ready to take another node's requests than a cold one.
+      if (copiesLag(node).compareTo(ModelSpec.STRICT_LAG) > 0) {
+        waits.put(Symptom.COLD, Wait.of(copiesLag(node)));
+      }
     }
     return waits;
   }

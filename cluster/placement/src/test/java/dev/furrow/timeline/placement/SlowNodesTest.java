@@ -2,6 +2,7 @@ package dev.furrow.timeline.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.furrow.catalog.shards.ShardReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -137,13 +138,15 @@ class SlowNodesTest {
     Cluster cluster = new Cluster(seed);
     List<Node> cold = cluster.nodes.subList(0, (cluster.nodes.size() - 1) / 2);
     Node busy = cluster.nodes.getLast();
-    cold.forEach(node -> node.isCold = true);
+    cold.forEach(node -> node.isCold = seed % 4 < 2);
+    cold.forEach(node -> node.lagMillis = node.isCold ? 0 : 20 * SECOND);
     busy.wakesLate = () -> 50;
     cluster.run(10 * SECOND);
     assertThat(cluster.changes).isEmpty();
 
     if (seed % 2 == 0) {
       cold.forEach(node -> node.isCold = false);
+      cold.forEach(node -> node.lagMillis = 0);
     } else {
       busy.syncs = () -> SECOND;
     }
@@ -247,6 +250,7 @@ class SlowNodesTest {
     final Cluster cluster;
     long process = 1;
     boolean isCold;
+    long lagMillis;
     DoubleSupplier wakesLate;
     DoubleSupplier syncs = () -> 0;
     private final Map<Symptom, RecentWaits> recent =
@@ -279,7 +283,8 @@ class SlowNodesTest {
         Map<Symptom, Wait> waits = new EnumMap<>(Symptom.class);
         recent.forEach((symptom, its) -> waits.compute(symptom, (_, _) -> its.summary()));
         waits.compute(Symptom.COLD, (_, _) -> isCold ? Wait.of(Duration.ofSeconds(1)) : null);
-        cluster.roster.heard(name, process, 0, true, List.of());
+        var copy = new ShardReport(0, 1, 0, 0, 0, lagMillis, true, false);
+        cluster.roster.heard(name, process, 0, true, List.of(copy));
         cluster.roster.heard(name, waits);
       }
     }
