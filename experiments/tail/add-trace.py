@@ -62,6 +62,8 @@ HOOKS = [
     (BENCH + "Traffic.java", "              unanswered.decrementAndGet();",
      "if (measured.contains(due)) { Traces.add(due + Clock.behind(), latency, miss == null, handedAt, late); } @"),
     (BENCH + "Traffic.java", "    while (unanswered.get() > 0) {", "Clock.sleep(2 * Times.SECOND); @"),
+    # A driver that starts late catches up within the warm-up.
+    (BENCH + "Options.java", "start >= soonest,", "start >= soonest - 20 * Times.SECOND,"),
 ]  # fmt: skip
 
 for name, folder in (("Stamps", CORE), ("Turns", CORE), ("Stalls", NET), ("Traces", BENCH)):

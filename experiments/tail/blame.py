@@ -6,6 +6,7 @@ FOLDER has a subfolder for each machine: a driver's with RUN.npz, and node N's w
 
 import collections
 import json
+import os
 import pathlib
 import re
 import sys
@@ -126,6 +127,9 @@ drivers = [np.load(file) for file in sorted(folder.glob(f"*/{run}.npz"))]
 spans = np.concatenate([driver["spans"] for driver in drivers])
 requests = np.concatenate([driver["requests"] for driver in drivers])
 requests = requests[requests[:, 8] >= 0]
+if most := os.environ.get("MOST_ECHO_MS"):  # Leaves out the spans that a host has spoilt.
+    calm = [span for span in np.unique(spans[:, 0]) if np.median(spans[spans[:, 0] == span, 7]) < 1000 * float(most)]
+    spans, requests = spans[np.isin(spans[:, 0], calm)], requests[np.isin(requests[:, 0] // SPAN, calm)]
 kinds = list(dict.fromkeys(turns))
 ways = [{int(span) for span in spans[:, 0] if turns[int(span) % len(turns)] == kind} for kind in kinds]
 print("Columns:", " | ".join(kinds))
