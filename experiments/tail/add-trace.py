@@ -14,8 +14,7 @@ STAMPS = "dev.furrow.core.Stamps"
 
 # Each is a file, a text that is in it once, and what takes its place. An @ stands for that text.
 HOOKS = [
-    (NET + "TimedIo.java", "int events = handler.run(round);", "Stalls.tasksEnded(); @ Stalls.readsEnded();"),
-    (NET + "TimedIo.java", "nanos += activeNanos;", "@ Stalls.wereActive(activeNanos);"),
+    (NET + "Rounds.java", "int events = own.run(post.maySleep() ? context : Awake.CONTEXT);", "Stalls.roundEnded(); @ Stalls.pollEnded();"),
     (SERVER + "scheduling/Ticket.java", "  public void noteCallTo(", """
   public long diskNanos; public long diskFrom; public long diskTo; public long diskThread;
   public void noteDisk(long from, long to) {

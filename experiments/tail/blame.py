@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """blame.py FOLDER RUN [TURNS]: says where a run's slowest requests spent their time, for each line of its file of turns.
 
-FOLDER has a subfolder for each machine: a driver's with RUN.npz, and node N's with stalls-N.txt and safepoints-N.txt. All have RUN.samples.
+FOLDER has a subfolder for each machine: a driver's with RUN.npz, and node N's with stalls-N.txt.gz and safepoints-N.txt. All have RUN.samples.
 """
 
 import collections
+import gzip
 import json
 import os
 import pathlib
@@ -40,8 +41,8 @@ def pauses_of(node: int) -> Stretches:
 
 def stalls_of(node: int, pauses: Stretches) -> dict[tuple[str, int], Stretches]:
     kinds = collections.defaultdict(list)
-    for file in folder.glob(f"*/stalls-{node}.txt"):
-        rows = np.fromfile(file, dtype=np.int64, sep=" ")
+    for file in folder.glob(f"*/stalls-{node}.txt.gz"):
+        rows = np.array(gzip.decompress(file.read_bytes()).split(), dtype=np.int64)
         rows = rows[: len(rows) // 7 * 7].reshape(-1, 7)
         for (thread, start, end, ran, faults, sleeps, preemptions), paused in zip(rows, pauses.within(rows[:, 1], rows[:, 2]), strict=True):
             if paused < 1000:

@@ -39,7 +39,6 @@ public final class Stalls {
   private final MemorySegment usage = Arena.global().allocate(144, 8);
   private final EpollTcpInfo info = new EpollTcpInfo();
   private long at = System.nanoTime();
-  private long active;
   private long cpu;
   private long faults;
   private long sleeps;
@@ -52,15 +51,11 @@ public final class Stalls {
         : 0;
   }
 
-  static void wereActive(long nanos) {
-    OF_THREAD.get().active += nanos;
-  }
-
-  static void tasksEnded() {
+  static void roundEnded() {
     OF_THREAD.get().note(false);
   }
 
-  static void readsEnded() {
+  static void pollEnded() {
     OF_THREAD.get().note(true);
   }
 
@@ -72,15 +67,14 @@ public final class Stalls {
     }
     long ran = THREADS.getCurrentThreadCpuTime();
     long now = System.nanoTime();
-    long took = polled ? active : now - at;
-    if (took > LONG_NANOS) {
-      long slept = field(16) - sleeps - (polled ? 1 : 0);
+    long took = now - at;
+    if (!polled && took > LONG_NANOS) {
+      long slept = field(16) - sleeps;
       LINES.add(
           Thread.currentThread().threadId() + " " + (now - took) / 1000 + " " + now / 1000 + " " + (ran - cpu) / 1000
-              + " " + (field(9) - faults) + " " + Math.max(0, slept) + " " + (field(17) - preemptions) + "\n");
+              + " " + (field(9) - faults) + " " + slept + " " + (field(17) - preemptions) + "\n");
     }
     at = now;
-    active = 0;
     cpu = ran;
     faults = field(9);
     sleeps = field(16);
