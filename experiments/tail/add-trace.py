@@ -47,7 +47,7 @@ HOOKS = [
 @"""),
     (SERVER + "http/Connection.java", "Exchange exchange = new Exchange(head, now);",
      "@ exchange.inSocket = dev.furrow.net.Stalls.microsInSocket(context.channel()); exchange.thread = Thread.currentThread().threadId();"),
-    (SERVER + "http/Connection.java", "      exchange.enter(queue);", "@ exchange.turnAt = System.nanoTime();"),
+    (SERVER + "http/Connection.java", "long place = queue.enter();", "@ exchange.turnAt = System.nanoTime();"),
     (SERVER + "http/Connection.java", "    outbox.put(exchange, response);", "exchange.endedAt = System.nanoTime(); @"),
     (CLIENT + "Connection.java", "    unanswered.add(exchange);", "@ sentAt.add(System.nanoTime());"),
     (CLIENT + "Connection.java", "  private final Pool pool;", "@ private final Queue<Long> sentAt = new ArrayDeque<>();"),
