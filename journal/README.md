@@ -125,6 +125,7 @@ are from when they were taken; [docs/figures.md](../docs/figures.md) has the cur
 | | [third-round](third-round.md) | A third round on cost |
 | | [separate-machines](separate-machines.md) | On separate machines |
 | | [where-the-time-goes](where-the-time-goes.md) | The main job's time, beside the hardware's limit |
+| | [tail](tail.md) | The slowest 1% on separate machines, and what each cure took off it |
 | | [truthful-benchmark](truthful-benchmark.md) | A benchmark that tells the truth, and its baseline |
 | | [one-pass](one-pass.md) | What a score costs outside the evaluator, and why one loop is cheaper than two |
 | | [spare-loop](spare-loop.md) | One busy loop whose bursts a spare takes, and a score's remaining budget |
