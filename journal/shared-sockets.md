@@ -35,7 +35,7 @@ Three nodes of 8 cores ran the main job at 40,000 requests/s. The changes took t
 | Sending a lone answer at once | Plain, quiet | 0 ± 4 | None seen | +1 ± 1 | +4 ± 1 |
 
 In the last run a starved driver spoilt four spans. Without those, the median span's p99 was 7.7 ms with starting over and 7.2 without, and 7.5 with and without sending at once.
-**Starting over has not run on crowded hosts,** which is where it could gain. Sending at once is [left out](../experiments/shared-sockets/README.md).
+A run with the Java client was void, and its sound spans showed no gain either. **Starting over has not run on crowded hosts,** which is where it could gain. Sending at once is [left out](../experiments/shared-sockets/README.md).
 
 The run on crowded hosts, in ms:
 
@@ -66,13 +66,18 @@ In a stall, each loop is frozen by itself with `experiments/tail/stall.c`.
 | | None | 9.7; 135 | 9.5; 138 | Calling by waiting time |
 | | Frozen as above | 42.8; 125 | 12.4; 136 | The same |
 
-So beside busy processes the two runs disagree, and we can claim no gain there.
+Beside two busy processes the two runs disagree. We then ran the builds before and after once each, beside six, at 4,000 requests/s and 30,000 events/s, to see whether more loops starve the stream.
+The p99 fell from 42 ms to 26, and the loops took 0.69 cores in place of 0.58. Freshness stayed at 76 ms in the median, and at 146 and 150 at p99.
 
 | At 5,000 requests/s | Frozen for 5 to 30 ms, 15% of the time: median p99; mean | µs | Calm: median p99 | µs |
 |---|---|---|---|---|
 | Without starting over | 13.0; 19.2 | 156 | 7.0 | 152 |
 | With it | 10.3; 11.0 | 158 | 9.4 | 156 |
 | And sending at once | 10.0; 13.7 | 159 | 7.6 | 153 |
+| Without, in a second run of 35 seconds each | 12.0; 12.7 | 152 | | |
+| With it | 9.3; 10.7 | 148 | | |
+
+Starting over is kept for those two runs. It also made the rule that moved busy connections needless.
 
 | Calm, at 6,200 requests/s | The loops' µs | The first loop's share of it | p50 | p99 |
 |---|---|---|---|---|

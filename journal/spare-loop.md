@@ -1,5 +1,7 @@
 # One busy loop, and a spare
 
+[Shared sockets](shared-sockets.md) have since replaced this design.
+
 ## The problem
 
 The same requests cost [up to a third more on two event loops than on one](one-pass.md#one-loop-not-two). At the main benchmark's 6,667 requests/s a node, one loop is about 90% busy.
