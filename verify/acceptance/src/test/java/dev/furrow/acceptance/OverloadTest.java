@@ -29,17 +29,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/**
- * One node with a small heap, which exits if it runs out of memory. It has two loops, so that a
- * flood outruns it on any machine.
- */
+/** One node with a small heap, which exits if it runs out of memory. */
 class OverloadTest {
   @RegisterExtension
   static final TestCluster CLUSTER =
-      TestCluster.of(
-          LocalCluster.Options.defaults()
-              .nodes(1)
-              .jvmOptions(List.of("-Xmx256m", "-Dfurrow.loops=2")));
+      TestCluster.of(LocalCluster.Options.defaults().nodes(1).jvmOptions(List.of("-Xmx256m")));
 
   private static final int ROWS = 50_000;
   private static final String TIME = Times.format(Times.wallClock() - Times.HOUR);
