@@ -44,8 +44,8 @@ final class Overload {
 
   private static final long SPAN_NANOS = Duration.ofMillis(75).toNanos();
 
-  /** Few enough that the oldest jobs still have time, if the growth ends sooner. */
-  private static final int SPANS_OF_GROWTH = 6;
+  /** More than a pause spoils, and few enough that a growing queue's oldest jobs have time left. */
+  private static final int SPANS_OF_PROOF = 6;
 
   /** Even an overloaded thread is idle for up to this part of its time, while others stall. */
   private static final double NO_ROOM = 0.1;
@@ -120,10 +120,12 @@ final class Overload {
     boolean canWait = waited < timeout / 4 * 3;
     boolean isFlooded =
         growingFor > 0 && timeout <= USUAL_TIMEOUT_NANOS && tooManyCome.getAsBoolean();
-    long patience = Math.clamp(timeout / 3 * 2, PATIENCE.toNanos(), MOST_PATIENCE.toNanos());
+    long patience =
+        canWait
+            ? Math.clamp(timeout / 3 * 2, PATIENCE.toNanos(), MOST_PATIENCE.toNanos())
+            : SPANS_OF_PROOF * SPAN_NANOS;
     boolean hasLasted =
-        (strainNanos >= patience && !shrinks)
-            || (growingFor >= SPANS_OF_GROWTH && (isFlooded || !canWait));
+        (strainNanos >= patience && !shrinks) || (isFlooded && growingFor >= SPANS_OF_PROOF);
     // A burst that trickles through a client's few connections must not pass for overload.
     if (hasLasted && joinedUnderStrain > SMALL_BURST) {
       isOverloaded = true;

@@ -120,6 +120,18 @@ class FairQueueTest {
   }
 
   @Test
+  void aLongLineWhoseJobsRunOutOfTimeIsCutShortThoughFewJoinIt() {
+    Caller caller = new Caller("cards", 200 * MS, 200 * MS);
+    for (int i = 0; i < 2 * Overload.SMALL_BURST; i++) {
+      caller.send();
+    }
+
+    run(Duration.ofSeconds(2));
+
+    assertThat(caller.refused).isPositive();
+  }
+
+  @Test
   void aFewSlowJobsAreNeverRefused() {
     Caller caller = new Caller("cards", 1_000 * MS, 1_000 * MS);
     for (int i = 2; i < Overload.FEW_JOBS; i++) {
