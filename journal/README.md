@@ -754,6 +754,7 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1898](bugs/1898-inference-denies-a-withdrawal.md) | An inference call denied a withdrawal |
 | [1899](bugs/1899-reverted-patch-needs-purged-rows.md) | Reverting a patch made a holder's scores 410 |
 | [1900](bugs/1900-truncated-view-is-gone-for-good.md) | Under a retention, a truncated change feed's view was 410 for good |
+| [1920](bugs/1920-refusals-fill-a-round.md) | A pipelined flood's refusals filled a loop's rounds, and its queue hardly ran |
 | [1930](bugs/1930-clients-swamp-one-node.md) | Many Java clients swamped one node together |
 | [1950](bugs/1950-long-yields-starve-the-write-path.md) | Long yields could starve the write path |
 | [1960](bugs/1960-filler-floods-the-cache.md) | A large load pushed other views' rows out of the cache |

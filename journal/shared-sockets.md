@@ -13,7 +13,7 @@ Plain callers had a p99 of 49 ms beside an echo's 14. Pinning and more loops had
 | Every loop sleeps on one epoll set, as leader and followers | Not built. The kernel wakes a follower for each request that comes while the leader works, so the load spreads over [cold loops](one-pass.md#why-two-cost-more). |
 | A standby moves a stalled loop's channels | Not possible with Netty, where only the old loop can let a channel go. |
 | A timer that the working loop keeps putting off | Not built. It would cost nothing in calm, but it rings on the core that set it, and that is the core which has stopped. |
-| Each loop pinned to a core, now that another can stand in | Not built. Threads that a loop starts would inherit its core, and the JVM would tell code on a loop that there is one processor. |
+| Each loop pinned to a core, now that another can stand in | Tried from outside, on separate machines. The loops waited 21 to 33% less, but the p99 changed by +2 ± 5% at 40,000 requests/s and -18 ± 12% at 55,000, for 2 to 4% more CPU. Besides, threads that a loop starts would inherit its core, and the JVM would tell code on a loop that there is one processor. |
 | **One epoll set; a connection belongs to a loop only while that works on it; the others step in by waiting time** | Chosen. It replaced `Staffing`, `Relief` and `LoopBinding`. |
 | **A free loop starts over what waits on a stalled one** | Chosen. It needs no lock on a loop's queue, ring of reads or buffers, none of which a stopped thread could be made to give up. |
 | Starting over the request that is being computed, too | Not built. A score would be logged twice whenever a loop is slow, and one slow request would stall two loops. |
@@ -87,7 +87,8 @@ Starting over is kept for those two runs. It also made the rule that moved busy 
 | 2 a round, 0.1 ms, and a loop that is awake always looks | 156 | 57% | 1.0 | 5.2 |
 
 Turns of one kind ranged over 11 to 23 µs. **Early help is dear where one loop would do, and free where two are needed,** so the patience is 1.5 ms until the other loops take a quarter of the sockets.
-That rule itself was not timed against the old design at one loop's load. From these rows we expect 2 to 6% more of the loops' CPU there.
+With that rule and starting over, the main job ran at 20,000 requests/s on one machine, by turns with 0.6.0. The loops took 139, 156 and 132 µs a request against 138, 136 and 126, and the p99 was 7.0, 17.1 and 3.7 ms against 116, 14.0 and 5.2.
+The host withheld much in the second pair. Those builds differ in more than this, but **at one loop's load we take sharing to cost 1 to 5% of the loops' CPU, and more under stalls.**
 
 ## Wrong guesses
 

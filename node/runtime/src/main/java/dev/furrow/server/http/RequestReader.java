@@ -106,7 +106,9 @@ abstract class RequestReader extends ChannelInboundHandlerAdapter {
   final void resume() {
     paused = false;
     decodedAt = System.nanoTime();
-    context.executor().execute(() -> guard(this::catchUp));
+    // In the next round, or a connection whose requests are all refused at once would fill this
+    // one.
+    after(0, this::catchUp);
   }
 
   /** What was read comes first, so that no more than one read ever waits here. */
