@@ -51,7 +51,9 @@ final class Door {
     this.governor = governor;
     window = new DoorWindow(now);
     queue =
-        new FairQueue(MOST_ON_DISK_OF_A_TEAM, new Overload(this::tooManyCome, window::isNarrowed));
+        new FairQueue(
+            MOST_ON_DISK_OF_A_TEAM,
+            new Overload(this::tooManyCome, window::isNarrowed, governor.arrivals));
     restedAt = now;
     reportedAt = now;
   }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 
@@ -89,6 +90,9 @@ public final class Governor {
    * @param part how much faster a step of a stream must go, as a part of its pace
    */
   private record Shortfall(double part, long at) {}
+
+  /** New requests, at all of the node's doors. */
+  final LongAdder arrivals = new LongAdder();
 
   private volatile Supplier<Delays> delays = () -> new Delays(0, 0);
   private volatile double loopShare = 1;

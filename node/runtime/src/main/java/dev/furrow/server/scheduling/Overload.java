@@ -1,6 +1,7 @@
 package dev.furrow.server.scheduling;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -58,10 +59,11 @@ final class Overload {
 
   private final BooleanSupplier tooManyCome;
   private final BooleanSupplier isHeldBack;
+  private final LongAdder arrivals;
 
   private boolean isOverloaded;
   private long strainNanos;
-  private long joinedUnderStrain;
+  private long arrivalsBeforeStrain;
   private int growingFor;
   private boolean shrinks;
 
@@ -76,15 +78,17 @@ final class Overload {
   /**
    * @param tooManyCome whether the queue would grow even if its threads had their usual pace
    * @param isHeldBack whether admitted jobs queue elsewhere, so that idle time shows no room
+   * @param arrivals at this queue and any that share its work, since a flood is spread over all
    */
-  Overload(BooleanSupplier tooManyCome, BooleanSupplier isHeldBack) {
+  Overload(BooleanSupplier tooManyCome, BooleanSupplier isHeldBack, LongAdder arrivals) {
+    this.arrivals = arrivals;
     this.tooManyCome = tooManyCome;
     this.isHeldBack = isHeldBack;
   }
 
   /** For a pool, whose queue also grows while its threads wait for a disk. */
   static Overload onlyLasting() {
-    return new Overload(() -> false, () -> false);
+    return new Overload(() -> false, () -> false, new LongAdder());
   }
 
   /** A new job joins so many others. */
@@ -93,7 +97,7 @@ final class Overload {
       review(length, now);
     }
     joined++;
-    joinedUnderStrain++;
+    arrivals.increment();
     late += length > 0 && oldestIsLate ? 1 : 0;
   }
 
@@ -127,7 +131,7 @@ final class Overload {
     boolean hasLasted =
         (strainNanos >= patience && !shrinks) || (isFlooded && growingFor >= SPANS_OF_PROOF);
     // A burst that trickles through a client's few connections must not pass for overload.
-    if (hasLasted && joinedUnderStrain > SMALL_BURST) {
+    if (hasLasted && arrivals.sum() - arrivalsBeforeStrain > SMALL_BURST) {
       isOverloaded = true;
       strainNanos = PATIENCE.toNanos();
       return State.OVERLOADED;
@@ -153,7 +157,9 @@ final class Overload {
     isOverloaded &= strainNanos > PATIENCE.toNanos() / 4 * 3;
     growingFor = length > lengthBefore ? growingFor + 1 : 0;
     shrinks = length < lengthBefore;
-    joinedUnderStrain = strainNanos == 0 ? length : joinedUnderStrain;
+    if (strainNanos == 0) {
+      arrivalsBeforeStrain = arrivals.sum() - length;
+    }
     spanBeganAt = now;
     lengthBefore = length;
     joined = 0;

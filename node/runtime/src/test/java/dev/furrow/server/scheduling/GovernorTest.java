@@ -13,8 +13,10 @@ import dev.furrow.server.scheduling.SimulatedCluster.Tally;
 import dev.furrow.store.pacing.Allowance;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -437,6 +439,26 @@ class GovernorTest {
       governor.noteLoop(50 * MS, 50 * MS, now);
     }
     assertThat(governor.loopShare()).isEqualTo(Governor.LEAST_SHARE);
+  }
+
+  /** Each loop's part is no more than a burst, and few can join it while the node is full. */
+  @Test
+  void aFloodThatIsSpreadOverManyLoopsIsShed() {
+    Governor governor = new SimulatedCluster(0).nodes.getFirst().governor;
+    List<Door> doors = Stream.generate(() -> new Door(governor, 0)).limit(32).toList();
+    Account team = new Accounts(new SimpleMeterRegistry()).ofTeam("cards");
+    int shed = 0;
+
+    for (long now = 0; now < 3_000 * MS; now += 100 * MS) {
+      for (Door door : doors) {
+        while (door.queue.length() < 180) {
+          door.queue.add(Ticket.forRead(team, now + Ticket.FOREVER.toNanos()), () -> {}, now);
+        }
+        shed += door.poll(now).ticket().wasShed() ? 1 : 0;
+      }
+    }
+
+    assertThat(shed).isPositive();
   }
 
   @Test
