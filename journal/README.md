@@ -760,6 +760,7 @@ and the rest were found by testers, which were models. The checks on the way to 
 | [1960](bugs/1960-filler-floods-the-cache.md) | A large load pushed other views' rows out of the cache |
 | [1970](bugs/1970-busy-door-refuses-what-could-wait.md) | A busy node refused plain callers that could have waited |
 | [1971](bugs/1971-takeover-cuts-the-loops.md) | Taking partitions over cut the loops to a sixth |
+| [1972](bugs/1972-verdict-follows-the-requests.md) | A verdict of slowness followed the requests from node to node |
 | [1980](bugs/1980-transaction-shows-in-part.md) | A change feed showed a transaction in part |
 | [1981](bugs/1981-defaults-for-nulls.md) | An edited connector sent defaults for nulls |
 | [1982](bugs/1982-mysql-restore-unseen.md) | A restore of MySQL, and its filtered snapshots, went unnoticed |

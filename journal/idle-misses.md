@@ -47,6 +47,9 @@ Through 60 Java clients the two answered 6,287 and 5,575 a second, at a p99 of 1
 With [shared sockets](shared-sockets.md), a node of two cores took 42,000 requests a second, which was just over its capacity. With 600 and 1,500 connections it shed after 2 s, and then had a p99 of 12 to 31 ms.
 It then answered as few as half, since those scores cost little more than a refusal. With 200 connections no request waited long enough to be shed, and half timed out in the caller. The prompt door also needed a wait of 20 ms.
 
+A flood of pipelined reads was once not shed for a minute, on a node of 32 loops in a crowded test run. We could not repeat that on five cores. A trace with two loops showed rounds of up to a second, in which one or two requests joined a queue.
+Such a queue did not grow, and gained strain slowly. With 32 loops, none would have had the 1,000 arrivals that an overload takes. So a queue whose oldest runs out of time now needs only half a second of strain, and arrivals count over all loops.
+
 ## The governor
 
 Each rule has a test with a reader's figures, which gives the least share that the loops were left.
@@ -61,6 +64,20 @@ A cut also goes only as far as a free core would speed the reader up, which repl
 Our first try counted only the growth twice, and the leap's length alone still cut the loops to 84%.
 
 `Overload`, `Governor` and `Backlog` had 38 constants, and have 33.
+
+## On three machines
+
+With both changes and shared sockets, plain callers at 40,000 requests a second missed none of 10 M in calm, on crowded hosts, and none of 6 M through a power cut. In another run the node's return cost no miss, though a late driver made that run void.
+
+The Java client then missed 0.69% in a calm run, and 1.7% in one with a power cut, all at the return. Each time a [verdict of slowness](slow-nodes.md) went from node to node, and the registry's lead with it. We found these causes by reading, and each has a test that fails without its cure.
+
+| Cause | Cure |
+|---|---|
+| A disk was slow for as long as it had been shunned, which after a few brief stalls is 0.8 or 3.2 s. It does no reads meanwhile, so nothing could clear it. | Only the time from its first lost race to its last counts. |
+| A node counted as crowded out while it used under 60% of its cores. A busy one there uses about 54%, since the tunnel and the kernel take the rest. One starved tenth of a second was remembered for five, which moved the median. | It must use under 40%, as in its trials, and is remembered for two. |
+| The node that got a slow or cold one's requests was compared with that idle one, and convicted in turn. | While the others can't take more, and for 2 s after, waits that requests add to convict nobody else. A node that is over 5 s behind counts as cold. |
+
+We did not compare the nodes' rates of answers. A starved node whose callers are spread evenly answers as many as the others, only late. The cures were not measured apart.
 
 ## A reader on several threads
 
@@ -79,7 +96,8 @@ Three nodes of `harrow` had plain callers. Five cores held them, the driver and 
 | The same on nodes of one core each, and started 20 s later | 3,000 | 110 of 450,000, all by time-outs at the kill | 1,099 |
 | A lag of a minute, its correction, and 15 rollbacks | 3,500 | 0 of 595,000 | 109 |
 
-The script in which a correction's publication missed up to 9% of single seconds missed none, in one run with its caller on two cores in place of three.
+The script in which a correction's publication missed up to 9% of single seconds had its caller on two cores in place of three. It missed none in two runs. In a third, at 22,000 requests a second and with the whole test suite on the same cores, 15 of the load's 82 seconds were bad, with up to all answers late.
+The script of refusals that outlast a burst of events ran only beside the suite, and failed there. Its node was stale for up to 5 s, and in three bursts of four it missed 400 to 4,300 scores after catching up.
 
 **What stands in the way is the takeover's first two seconds.** A survivor's compiled code has never seen a closed connection, a failed write or a step back, and it was thrown away 150 to 190 times in four seconds. That included the sockets' reading, the door and the reader's loop.
 On one core the compilers then took a third, and the loop got 16% where it needed 30. The lost node's callers also shake hands again, and a team with few connections waits for that.
