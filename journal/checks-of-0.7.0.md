@@ -97,3 +97,38 @@ Upkeep took 42.8 µs of a request for 40.6. No fix was timed by itself, and neit
 
 The last two are put down to the host. Unchanged, both passed their one run at `afe7711f6` with about a tenth of the CPU withheld. That shows no cause, and neither was compared with 0.6.0 under the same shortage.
 `ReleasedFormatsTest` still has no folder of 0.4.0 or 0.6.0, though `GoingBackTest` opens a cluster that the real 0.6.0 wrote.
+
+## The changes since `b2442cb67`
+
+A second reader read every change to an existing test, and ran none. It found none that was loosened to hide a fault. Those that are not listed only gained cases or checks, lost a mark of a known bug, or follow a new name or signature.
+
+| What | Second reading |
+|---|---|
+| `GovernorTest`'s prompt refusals have twice the capacity for 1.2 times, with the same seeds | **Looser,** by [the door's new rule](idle-misses.md#the-door). A new test gives 1.2 times 4 s to settle, where it had 0.6, and asks for 80% of the capacity, for 90. It has no case of one team. |
+| Its almost full cluster must miss nothing, where under 3% could be late and a tenth refused | It expects the new rule, and bounds a wait only by a second. **Its workload is also easier, which the rule does not explain:** three stalls take effect, 1.5 s apart, where eleven came 0.7 s apart. The old pace should be run with the new check. |
+| Its starved stream allows a p99 of a second for the first 5 s | **Looser,** by that rule. It had to be under 25 ms after 3 s, and under 50 ms for the whole run. |
+| `FairQueueTest` waits 250 ms after an overload, for 100 | **Looser,** since strain is now paid off over time. |
+| `HedgeTest` | As strict, for [the new rule](racing.md). Further calls still add a tenth without refunds, and a new case allows a fifth if all races are prompt. |
+| `DatabaseModelTest` catches up with 200 polls between restarts, for 20 | **Looser** in that timing, since a restarted reader [forgets what it held](whole-transactions.md). So it no longer shows progress under frequent restarts. It is stricter on values, which must be of some commit even while the watermark is behind. |
+| `MirrorRowsTest` | Stricter, as two known bugs now pass. Its filtered snapshot of MySQL gave way to a case that is still open. [MySQL's fix](bugs/1982-mysql-restore-unseen.md) has only tests of its parts, and a run by hand. |
+| `VanishedFieldTest` posts the id 7, for 0 | As strict. The old row would erase a stored value, which is now refused, and `test_left_out.py` checks that. |
+| `SalvageTest`, `TopicMishapsTest`, `RestoreSimulationTest` | Stricter. The first has a new known bug, a committed split. The last has a new workload, with four leaps for one. |
+| `DebeziumProofTest` takes a snapshot before its `TRUNCATE` | As strict. That closes the gap of the new case before it. |
+| `StaffingTest` is gone, `CrewTest` is rewritten, and `ReliefTest` became `PassingOnTest` | They follow [the shared sockets](shared-sockets.md), which replaced their code. `CrewTest` is stricter, but runs only on Linux. The case that judged a backlog by its time is gone. |
+| `NettyTransportTest` takes an answer from any serving loop | **Looser,** since a connection no longer has one loop. |
+| `promises-unknown-keys.patch` | It is right for `334950a79`, but **not as strict as it could be.** It skips a score if any key that it names and reads was ever erased, where only the card counted. It does not check `unknown_types`, and a score set's flag is still checked only for an unknown card. |
+
+The fault tests whose limits, timing or workload changed are `GovernorTest`, `FairQueueTest`, `DatabaseModelTest` and `RestoreSimulationTest`. No seed changed.
+
+| Seed | Build | Workloads and faults | Calls | Verdict |
+|---|---|---|---|---|
+| 79101 | With [the lag's fix](bugs/1988-lag-after-a-snapshot.md) | `changes` again | | **Failed** on two degraded values beside a `TRUNCATE`, which the reference allows. No read lagged. |
+| 79103 | The same | `changes` again | | Passed |
+| 91417 | `af8a0bb58` | `core`, `entities`, `order`: `pause`, `kill_all`, `one`, `flood` | 75,769 | **Failed:** 551 of "unknown_entity is wrong", which the patch removes, since the checker predates `334950a79`. One score lacked its caller's write, to a table that its version does not read. That check was left as it is. |
+| 91418 | The same, with the patch | `core`, `entities`, `trials`: `slow`, `kill_all`, `one` | 53,107 | **Failed:** 45 answers of 400, as one key had two entity types, apparently from running `core` with `trials`. There was also one 410 for a purged payer, which is known. |
+
+The tester of the last two, a model, found no bug in the shared loops and the races. All 1,207,685 scores under frozen loops were right and logged, and 5,619 pipelined writes were stored once, in order. It left three leads.
+
+- Under stalls, races logged 6.7% more decisions than callers saw.
+- A half-close loses the pending answers.
+- No metric counts takeovers.
