@@ -179,13 +179,7 @@ class PeerReportsTest {
           CLUSTER.nodes().kill(name);
           CLUSTER.nodes().launch(name, "-Duser.timezone=" + zone);
           CLUSTER.nodes().startMissing();
-          assertThat(
-                  ProcessHandle.of(CLUSTER.nodes().process(name).pid())
-                      .orElseThrow()
-                      .info()
-                      .commandLine()
-                      .orElseThrow())
-              .contains(zone);
+          assertThat(CommandLines.of(CLUSTER.nodes().process(name).pid())).contains(zone);
         });
 
     assertEveryPathSees("zoned", accepted, expected);

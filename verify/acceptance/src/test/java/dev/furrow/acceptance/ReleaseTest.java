@@ -50,7 +50,8 @@ class ReleaseTest {
     assertThat(then.subtract(now)).as("4900 less 49 and a fee of 25").isEqualByComparingTo("4826");
 
     assertThat(scratch).isEmptyDirectory();
-    assertThat(ProcessHandle.allProcesses().map(process -> process.info().commandLine().orElse("")))
+    assertThat(CommandLines.ofAll())
+        .isNotEmpty()
         .noneMatch(command -> command.contains(home.toString()));
   }
 

@@ -11,6 +11,7 @@ import dev.furrow.server.scheduling.SimulatedCluster.Callers;
 import dev.furrow.server.scheduling.SimulatedCluster.Node;
 import dev.furrow.server.scheduling.SimulatedCluster.Tally;
 import dev.furrow.store.pacing.Allowance;
+import dev.furrow.testing.KnownBug;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -120,6 +121,34 @@ class GovernorTest {
     cluster.runWithStalls(ofSeconds(10));
 
     assertThat(all.takeTally().missed()).isZero();
+  }
+
+  @Test
+  void aClusterThatIsAlmostFullRefusesLittleWhenStallsComeFasterThanItRecovers() {
+    Tally tally = almostFullWithFrequentStalls();
+
+    assertThat(tally.missed()).isLessThan(tally.answered() / 10);
+  }
+
+  @Test
+  @KnownBug(failsWith = "answers that took over 25 ms")
+  void aClusterThatIsAlmostFullStaysPromptWhenStallsComeFasterThanItRecovers() {
+    assertThat(almostFullWithFrequentStalls().late())
+        .as("answers that took over 25 ms")
+        .isLessThan(0.03);
+  }
+
+  private static Tally almostFullWithFrequentStalls() {
+    SimulatedCluster cluster = new SimulatedCluster(11);
+    Callers all = cluster.add("team", 60, 0.92 * CAPACITY);
+    for (int stall = 0; stall < 12; stall++) {
+      if (stall == 4) {
+        all.takeTally();
+      }
+      cluster.run(ofMillis(700));
+      cluster.nodes.forEach(node -> node.pausedUntil = cluster.now + 40 * MS);
+    }
+    return all.takeTally();
   }
 
   @Test
