@@ -1,11 +1,13 @@
 package dev.furrow.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Futures;
+import dev.furrow.core.Patience;
 import dev.furrow.core.Level;
 import dev.furrow.net.ClusterIdentity;
 import dev.furrow.net.Crew;
@@ -23,15 +25,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/**
- * Node a calls copies on b and c. Each test is one turn of its loop, so no alarm can ring
- * meanwhile.
- */
+/** Node a calls copies on b and c. No alarm can ring within one turn of its loop. */
 class ShardCallsTest {
   private static final int B_FIRST = 0;
   private static final int C_FIRST = 1;
@@ -97,14 +97,13 @@ class ShardCallsTest {
   }
 
   @Test
-  void aStalledNodesCallIsRacedWhenTheNextBegins() {
+  void aStalledNodesCallIsRaced() {
+    CompletableFuture<byte[]> held = Futures.await(loops.group().submit(() -> call(newRequest(), B_FIRST)));
+    await().until(() -> Futures.await(loops.group().submit(this::nodesAsked)).size() > 1);
+
     onTheLoop(
         () -> {
-          CompletableFuture<byte[]> held = call(newRequest(), B_FIRST);
-          pause(Duration.ofMillis(5));
-          var _ = call(newRequest(), C_FIRST);
-
-          assertThat(nodesAsked()).containsExactly("b", "c", "c");
+          assertThat(nodesAsked()).containsExactly("b", "c");
           sent.getLast().answer();
           assertThat(held).isCompleted();
         });
@@ -127,23 +126,33 @@ class ShardCallsTest {
   }
 
   @Test
-  void whenEveryNodeKeepsStallingRacesAddATenthAtMost() {
+  void whenEveryNodeKeepsStallingRacesAddATwentiethAtMost() {
     int calls = 5_000;
-    onTheLoop(
-        () -> {
-          for (int made = 0, answered = 0; made < calls; made++) {
-            var _ = call(newRequest(), made % 2);
-            if (made % 100 == 98) {
-              pause(Duration.ofMillis(5));
-            }
-            for (; made % 100 == 99 && answered < sent.size(); answered++) {
-              sent.get(answered).answer();
-            }
-          }
-        });
+    for (int round = 0; round < calls / 100; round++) {
+      onTheLoop(this::makeAHundredCallsOfWhichFortyStall);
+      Futures.await(
+          loops
+              .group()
+              .schedule(
+                  () -> {
+                    pause(Patience.LEAST.multipliedBy(2)); // A prompt answer would earn a refund.
+                    List.copyOf(sent).forEach(Sent::answer);
+                  },
+                  40,
+                  TimeUnit.MILLISECONDS));
+    }
 
     int reserve = 100;
-    assertThat(sent.size()).isBetween(calls + calls / 20, calls + calls / 10 + reserve);
+    assertThat(sent.size()).isBetween(calls + calls / 40, calls + calls / 20 + reserve);
+  }
+
+  private void makeAHundredCallsOfWhichFortyStall() {
+    for (int made = 0; made < 100; made++) {
+      var _ = call(newRequest(), made % 2);
+      if (made >= 40) {
+        sent.getLast().answer();
+      }
+    }
   }
 
   private final class Wire implements Transport {
