@@ -76,6 +76,27 @@ class OverloadTest {
 
   @Test
   void aLastingFloodOfReadsIsRefusedInPartAndForgottenOnceItEnds() throws Exception {
+    floodUntil("HTTP/1.1 429");
+  }
+
+  /** With many loops, the flood's room in memory may run out before any of them falls behind. */
+  @Test
+  void aFloodThatOutrunsTheLoopsIsShedAtTheirDoors() throws Exception {
+    restartWith("-Dfurrow.loops=2");
+    try {
+      floodUntil("more requests than it can");
+    } finally {
+      restartWith();
+    }
+  }
+
+  private static void restartWith(String... jvmOptions) {
+    CLUSTER.nodes().kill("n1");
+    CLUSTER.nodes().launch("n1", jvmOptions);
+    CLUSTER.nodes().startMissing();
+  }
+
+  private static void floodUntil(String refusal) throws Exception {
     String body = "{\"features\": [\"visits@v1:n\"], \"entity\": \"flooded\"}";
     String head =
         "POST /v1/read HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n"
@@ -89,7 +110,7 @@ class OverloadTest {
           Socket socket = new Socket(node().getHost(), node().getPort());
           sockets.add(socket);
           var _ = clients.submit(() -> sendForever(socket, requests));
-          var _ = clients.submit(() -> watchFor("more requests than it can", socket, refused));
+          var _ = clients.submit(() -> watchFor(refusal, socket, refused));
         }
         refused.get(1, TimeUnit.MINUTES);
       } finally {

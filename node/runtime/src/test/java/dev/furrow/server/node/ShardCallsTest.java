@@ -7,8 +7,8 @@ import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.ShardPlacement;
 import dev.furrow.core.Bytes;
 import dev.furrow.core.Futures;
-import dev.furrow.core.Patience;
 import dev.furrow.core.Level;
+import dev.furrow.core.Patience;
 import dev.furrow.net.ClusterIdentity;
 import dev.furrow.net.Crew;
 import dev.furrow.net.EventLoops;
@@ -98,7 +98,8 @@ class ShardCallsTest {
 
   @Test
   void aStalledNodesCallIsRaced() {
-    CompletableFuture<byte[]> held = Futures.await(loops.group().submit(() -> call(newRequest(), B_FIRST)));
+    CompletableFuture<byte[]> held =
+        Futures.await(loops.group().submit(() -> call(newRequest(), B_FIRST)));
     await().until(() -> Futures.await(loops.group().submit(this::nodesAsked)).size() > 1);
 
     onTheLoop(
