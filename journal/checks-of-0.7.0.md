@@ -77,9 +77,12 @@ The lag was [traced and cut](bugs/1988-lag-after-a-snapshot.md) later.
 | `d9b3eaccf` | 2,974; 3,527; 3,179 | 408; 10; 146 | 507; 14; 225 | 647; 216; 165 |
 | 0.6.0 | 3,879; 3,715; 3,690 | 4.9; 6.2; 5.4 | 12; 23; 8.2 | 1.3; 3.4; 6.9 |
 | `4edaf33e9` | 3,935; 3,745; 3,954 | 4.3; 5.8; 4.6 | 5.9; 12; 7.4 | 1.1; 2.7; 1.5 |
+| 0.6.0 | 3,702; 3,562; 3,980 | 116; 14; 5.2 | | 22; 400; 1.0 |
+| `3bf90f0e4`, with [the tail's cures](tail.md) | 3,828; 3,485; 3,984 | 7.0; 17; 3.7 | | 19; 360; 5.3 |
 
 The first comparison gives 0.88 and the second 1.06, and both follow the host's waits. The two pairs with like, short waits differ by 1.5 and 0.8%, so the fixes together cost nothing that shows.
 Upkeep took 42.8 µs of a request for 40.6. No fix was timed by itself, and neither were change feeds, which now read each snapshot twice, or purges, which now read undeclared fields.
+The third comparison gives 1.03, and its pairs 1.03, 0.98 and 1.00. The loops' starting over of stalled requests landed after it.
 
 ## The whole suite
 
@@ -87,6 +90,8 @@ Upkeep took 42.8 µs of a request for 40.6. No fix was timed by itself, and neit
 |---|---|
 | `0ab519c88` | **Stopped** after 27 minutes and 22 of 566 jobs, beside other work. `ShortMixTest` and `RollingUpgradeTest` failed on pauses and lag at a load of 150. Four Python cases wanted an unknown category named, which a model's refusal now does again. |
 | `4edaf33e9` | **Failed:** 5,244 passed and 5 failed, in 49 minutes, with 30 to 49% of the CPU withheld and a tester beside it. |
+| `121751ca3` | 5,348 passed and 3 failed, beside other work at a load of 100. `ShortMixTest` had a pause of 3.0 s and a stale topic; [long yields](bugs/1950-long-yields-starve-the-write-path.md) may have been why. A Python test's port was taken. `OverloadTest` got [no refusal from the door](bugs/1920-refusals-fill-a-round.md). |
+| `232472f91` | 5,411 passed and 4 failed, beside other work. `OverloadTest` failed again. Two cases of `ShardCallsTest` still expected the next call to start a race, which an alarm now does. `PeerReportsTest` read a command line that the JDK had cut short, which had also emptied a check of `ReleaseTest`. All four tests were changed. |
 
 | Of those five | Cause |
 |---|---|
@@ -105,7 +110,7 @@ A second reader read every change to an existing test, and ran none. It found no
 | What | Second reading |
 |---|---|
 | `GovernorTest`'s prompt refusals have twice the capacity for 1.2 times, with the same seeds | **Looser,** by [the door's new rule](idle-misses.md#the-door). A new test gives 1.2 times 4 s to settle, where it had 0.6, and asks for 80% of the capacity, for 90. It has no case of one team. |
-| Its almost full cluster must miss nothing, where under 3% could be late and a tenth refused | It expects the new rule, and bounds a wait only by a second. **Its workload is also easier, which the rule does not explain:** three stalls take effect, 1.5 s apart, where eleven came 0.7 s apart. The old pace should be run with the new check. |
+| Its almost full cluster must miss nothing, where under 3% could be late and a tenth refused | It expects the new rule, and bounds a wait only by a second. **Its workload is also easier, which the rule does not explain:** three stalls take effect, 1.5 s apart, where eleven came 0.7 s apart. The old pace is back in two tests. It misses 1.3%, within the old bound, but 17% are late, where 3% were allowed, which is marked as a known bug. |
 | Its starved stream allows a p99 of a second for the first 5 s | **Looser,** by that rule. It had to be under 25 ms after 3 s, and under 50 ms for the whole run. |
 | `FairQueueTest` waits 250 ms after an overload, for 100 | **Looser,** since strain is now paid off over time. |
 | `HedgeTest` | As strict, for [the new rule](racing.md). Further calls still add a tenth without refunds, and a new case allows a fifth if all races are prompt. |

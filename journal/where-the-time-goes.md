@@ -1,5 +1,7 @@
 # Where the time goes
 
+[A later entry](tail.md) traces the slowest requests, and has this table after their cures.
+
 The main job ran at its full rates on three virtual machines of 8 AMD EPYC cores: `harrow` with 3,000 borrowers, 40,000 requests/s, 300,000 events/s and a backfill of 78,000 rows/s, for 220 s after 60 of warm-up.
 Four drivers and the broker had machines of their own. The build was `482d666e`. No request missed, and none of 8,805 checked answers was wrong. The rates are a large lender's, but the history is a slice, since a machine had 32 GiB of disk.
 
