@@ -1,7 +1,6 @@
 package dev.furrow.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.furrow.catalog.Change;
 import dev.furrow.catalog.shards.ShardPlacement;
@@ -77,6 +76,11 @@ class ShardCallsTest {
     Futures.await(loops.group().submit(test));
   }
 
+  /** A loop rings its alarms in order, however late it is. */
+  private void afterAlarmsOf(Duration time, Runnable test) {
+    Futures.await(loops.group().schedule(test, time.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
   private Ticket newRequest() {
     return Ticket.forRead(
         accounts.ofTeam("cards"), System.nanoTime() + Duration.ofHours(1).toNanos());
@@ -97,16 +101,23 @@ class ShardCallsTest {
   }
 
   @Test
-  void aStalledNodesCallIsRaced() {
-    CompletableFuture<byte[]> held =
-        Futures.await(loops.group().submit(() -> call(newRequest(), B_FIRST)));
-    await().until(() -> Futures.await(loops.group().submit(this::nodesAsked)).size() > 1);
-
+  void aStalledNodesCallIsRacedSoonWhereOthersWereQuick() {
     onTheLoop(
+        () -> {
+          for (int made = 0; made < 1_000; made++) {
+            var _ = call(newRequest(), B_FIRST);
+            sent.removeLast().answer();
+          }
+        });
+    List<CompletableFuture<byte[]>> held = new ArrayList<>();
+    onTheLoop(() -> held.add(call(newRequest(), B_FIRST)));
+
+    afterAlarmsOf(
+        Patience.LEAST.multipliedBy(2),
         () -> {
           assertThat(nodesAsked()).containsExactly("b", "c");
           sent.getLast().answer();
-          assertThat(held).isCompleted();
+          assertThat(held.getFirst()).isCompleted();
         });
   }
 
@@ -131,16 +142,12 @@ class ShardCallsTest {
     int calls = 5_000;
     for (int round = 0; round < calls / 100; round++) {
       onTheLoop(this::makeAHundredCallsOfWhichFortyStall);
-      Futures.await(
-          loops
-              .group()
-              .schedule(
-                  () -> {
-                    pause(Patience.LEAST.multipliedBy(2)); // A prompt answer would earn a refund.
-                    List.copyOf(sent).forEach(Sent::answer);
-                  },
-                  40,
-                  TimeUnit.MILLISECONDS));
+      afterAlarmsOf(
+          Duration.ofMillis(40),
+          () -> {
+            pause(Patience.LEAST.multipliedBy(2)); // A prompt answer would earn a refund.
+            List.copyOf(sent).forEach(Sent::answer);
+          });
     }
 
     int reserve = 100;
