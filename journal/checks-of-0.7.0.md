@@ -91,7 +91,7 @@ The third comparison gives 1.03, and its pairs 1.03, 0.98 and 1.00. The loops' s
 | `0ab519c88` | **Stopped** after 27 minutes and 22 of 566 jobs, beside other work. `ShortMixTest` and `RollingUpgradeTest` failed on pauses and lag at a load of 150. Four Python cases wanted an unknown category named, which a model's refusal now does again. |
 | `4edaf33e9` | **Failed:** 5,244 passed and 5 failed, in 49 minutes, with 30 to 49% of the CPU withheld and a tester beside it. |
 | `121751ca3` | 5,348 passed and 3 failed, beside other work at a load of 100. `ShortMixTest` had a pause of 3.0 s and a stale topic; [long yields](bugs/1950-long-yields-starve-the-write-path.md) may have been why. A Python test's port was taken. `OverloadTest` got [no refusal from the door](bugs/1920-refusals-fill-a-round.md). |
-| `232472f91` | 5,411 passed and 4 failed, beside other work. `OverloadTest` failed again. Two cases of `ShardCallsTest` still expected the next call to start a race, which an alarm now does. `PeerReportsTest` read a command line that the JDK had cut short, which had also emptied a check of `ReleaseTest`. All four tests were changed. |
+| `232472f91` | 5,411 passed and 4 failed, beside other work. `OverloadTest` failed again. Two cases of `ShardCallsTest` still expected the next call to start a race, which an alarm now does. `PeerReportsTest` read a command line that the JDK had cut short, which had also emptied a check of `ReleaseTest`. All four tests were changed. A second reader found `OverloadTest` looser for a node of many loops, and the budget's floor in `ShardCallsTest` looser and its ceiling stricter. Its race had lost its bound in time, which is back, at 8 ms for 5. |
 
 | Of those five | Cause |
 |---|---|

@@ -122,6 +122,30 @@ This is run 25. The load is paced, so all machines finish together. [The earlier
 The last requests were last because their loop was off its core, or their packets were late. The two nodes whose hosts withheld most had twice the third's wait for a core.
 A node that lost power listened 22 to 26 s after its start, and was ready after 57 to 103 s, in four runs. It replays its log, takes what it missed at a bounded pace, and warms up.
 
+## Other traffic
+
+`681ab73cb` ran three times by turns with 0.6.0, alone on one machine of 32 cores, with 1,000 borrowers and a quick set-up. No run had a miss or a wrong answer.
+
+```sh
+furrow bench --shape harrow --hot --borrowers 1000 --node-memory 8 --quick-set-up --dir H --rate 12000 --node-cores 6 \
+  --warmup 30s --ramp 25s --duration 30s --burst 36000 --trouble-at 12s --trouble-for 10s
+furrow bench --shape fraud --nodes 6 --borrowers 1000 --node-memory 6 --quick-set-up --dir F --rate 8000 --node-cores 4 \
+  --warmup 35s --ramp 30s --duration 20s
+```
+
+| | 0.6.0 | With the cures |
+|---|---|---|
+| A hot borrower and a burst: p50, ms | 1.00; 0.98; 0.93 | **1.24; 1.12; 1.10** |
+| p99 during the burst | 14.9; 14.0; 14.9 | 11.7; 11.5; 11.3 |
+| The hot borrower's p99 | 24; 12.8; 18.3 | 7.1; 6.6; 6.4 |
+| The nodes' CPU-seconds | 167; 160; 168 | 177; 167; 163 |
+| Requests per CPU-second, with the charges for upkeep | 2,785; 2,886; 2,785 | **2,456; 2,568; 2,603** |
+| `fraud`: p99, ms | 6.1; 6.3; 6.7 | 5.1; 5.5; 7.1 |
+| Requests per CPU-second | 1,027; 1,061; 1,033 | **987; 1,017; 933** |
+
+So the tail is shorter, but the median of the first is 14% longer, and `fraud` costs 4% more CPU. The first's 8% fewer requests per CPU-second do not show in the nodes' own CPU.
+That leaves the charges for upkeep, which a set-up measures once for each build. We did not check that.
+
 ## What stands in the way
 
 - **The loops still wait for a core beside idle ones:** 1.5 cores' worth in run 25, with 2.3 idle. These kernels are started with `sched_vcpu_pack`, which by its name prefers busy cores. Pinning took off a fifth to a third of that wait, and little of the p99.
